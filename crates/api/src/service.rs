@@ -40,7 +40,8 @@ pub trait QueryService: Send + Sync + 'static {
     async fn read_time_us(&self) -> Result<u64, QueryError> {
         let reply = self.run_query(0, Query::Status).await?;
         let Answer::Status(status) = reply.answer else { return Err(make_mismatch_error()) };
-        Ok(status.clock_us)
+        let message = "the cluster's time is unknown: too few verifiers answer, or their clocks are before the last block";
+        status.find_time_us().ok_or_else(|| QueryError::Unavailable(message.into()))
     }
 
     /// Called for each request to `/health/ready`.

@@ -72,6 +72,8 @@ pub struct NodeClock {
     offset_us: i64,
     /// Until it is set, `offset_us` is an estimate that follows the verifiers' clocks.
     is_anchored: bool,
+    /// Without an anchor: a quorum's clocks gave `offset_us`, and it is not before the last block.
+    has_valid_estimate: bool,
     /// The later time that an operator has accepted for this node.
     accepted_offset_us: Option<i64>,
     /// The later time that a quorum's wall clocks have stepped to, if it is within `step_budget_us`.
@@ -107,6 +109,7 @@ impl NodeClock {
             node,
             offset_us: state.anchor_us.unwrap_or(now.get_wall_offset_us()),
             is_anchored: state.anchor_us.is_some(),
+            has_valid_estimate: false,
             accepted_offset_us: None,
             stepped_offset_us: None,
             step_budget_us: max_step_us - state.spent_step_budget_us.clamp(0, max_step_us),
@@ -136,6 +139,11 @@ impl NodeClock {
 
     pub fn get_anchor_us(&self) -> Option<i64> {
         self.is_anchored.then_some(self.offset_us)
+    }
+
+    /// Returns `get_offset_us` if clients may take it for the cluster's time.
+    pub fn find_cluster_offset_us(&self) -> Option<i64> {
+        (self.is_anchored || self.has_valid_estimate).then_some(self.offset_us)
     }
 
     pub fn get_durable_state(&self) -> DurableClockState {
@@ -178,6 +186,11 @@ impl NodeClock {
         self.handle_message(self.node, own_reply, now);
         self.readings
             .retain(|_, reading| now.boot_us <= reading.sent_us + SAMPLE_LIFETIME_POLLS * poll_interval_us);
+        if self.is_anchored && self.is_anchor_disproved(now) {
+            // The verifiers' readings are requested again, because they may be outdated too.
+            (self.is_anchored, self.stepped_offset_us) = (false, None);
+            (self.poll_reset_us, self.next_poll_us) = (now.boot_us, now.boot_us);
+        }
         if self.is_anchored {
             self.adjust_offset(now);
         } else {
@@ -224,12 +237,27 @@ impl NodeClock {
         ClockMessage::Reply { sent_us, time_us, wall_us: now.wall_us, exceeds_budget }
     }
 
+    /// Whether the anchor and the median that it would step to are both before the last block, as after a cold start of
+    /// a node that lagged. Raised to that block's time, it would be late by the age of the block, and could spread.
+    fn is_anchor_disproved(&self, now: MachineTime) -> bool {
+        let median_us = self.find_median_time().map(|median| median.clamp_offset(self.offset_us));
+        let latest_us = self.offset_us.max(median_us.unwrap_or(self.offset_us));
+        latest_us.saturating_add(self.get_max_clock_skew_us()) < self.get_min_offset_us(now)
+    }
+
+    fn get_min_offset_us(&self, now: MachineTime) -> i64 {
+        compute_offset_us(self.min_time_us, now.boot_us)
+    }
+
+    /// A paused machine falls behind, so the later half is the right one.
+    fn find_median_time(&self) -> Option<OffsetRange> {
+        self.collect_samples(|reading| reading.time).find_median(&self.committee, Tie::Later)
+    }
+
     /// Steps only to the other nodes' time, and slews only to the wall clocks. Slewing to the nodes' time as
     /// well would be a feedback loop, in which liars could accumulate a bias.
     fn adjust_offset(&mut self, now: MachineTime) {
-        // A paused machine falls behind, so the later half is the right one.
-        let median = self.collect_samples(|reading| reading.time).find_median(&self.committee, Tie::Later);
-        if let Some(median) = median
+        if let Some(median) = self.find_median_time()
             && median.get_distance_us(self.offset_us) > get_tolerance_us(&self.committee)
         {
             let step_us = median.clamp_offset(self.offset_us) - self.offset_us;
@@ -246,7 +274,7 @@ impl NodeClock {
         if difference_us.abs() <= self.max_step_us + SLEW_MARGIN_US {
             self.offset_us += difference_us.clamp(-max_change_us, max_change_us);
         }
-        self.offset_us = self.offset_us.max(compute_offset_us(self.min_time_us, now.boot_us));
+        self.offset_us = self.offset_us.max(self.get_min_offset_us(now));
         self.step_budget_us = self.max_step_us.min(self.step_budget_us + max_change_us);
         self.stepped_offset_us = self.find_stepped_offset_us();
     }
@@ -258,11 +286,18 @@ impl NodeClock {
     /// Returns the latest time that a quorum's wall clocks have reached, if it is too far after `offset_us` to wait
     /// for slewing. Clocks beyond the budget do not count, so that liars cannot turn a large step into a small one.
     /// Nor do those beyond their own verifier's budget, because one that rebooted during a step has spent none.
+    /// A verifier that has rebooted with a clock before `offset_us` supports neither time, and counts for that quorum
+    /// if a blocking set has reached the later one. Otherwise two anchors could keep the median split for good.
     fn find_stepped_offset_us(&self) -> Option<i64> {
         let walls = self.collect_samples(|it| {
             Some(it.wall).filter(|wall| !it.exceeds_budget && wall.get_min_us() <= self.get_max_offset_us())
         });
-        let reached_us = walls.find_latest_reached(|stake| self.committee.is_quorum(stake))?.get_min_us();
+        let min_offset_us = self.offset_us - get_tolerance_us(&self.committee);
+        let slow_stake = (self.collect_samples(|it| it.time.is_none().then_some(it.wall)))
+            .sum_matching_stake(|wall| wall.clamp_offset(self.offset_us) < min_offset_us);
+        let is_sufficient =
+            |stake| self.committee.is_blocking(stake) && self.committee.is_quorum(stake + slow_stake);
+        let reached_us = walls.find_latest_reached(is_sufficient)?.get_min_us();
         (reached_us > self.offset_us + self.get_max_clock_skew_us()).then_some(reached_us)
     }
 
@@ -278,7 +313,8 @@ impl NodeClock {
             }
         };
         let survey = create_survey(MAX_ANCHOR_ROUND_TRIP_US.max(self.get_max_clock_skew_us() / 2));
-        if let Some(anchor_us) = survey.find_agreed_anchor_us() {
+        let min_offset_us = self.get_min_offset_us(now);
+        if let Some(anchor_us) = survey.find_agreed_anchor_us().filter(|it| *it >= min_offset_us) {
             (self.offset_us, self.is_anchored) = (anchor_us, true);
             return;
         }
@@ -289,10 +325,10 @@ impl NodeClock {
             self.cold_start_us.get_or_insert(now.boot_us);
         }
         let can_start_cold = self.cold_start_us.is_some_and(|it| now.boot_us >= it + COLD_START_DELAY_US);
-        self.is_anchored = estimate_us.is_some_and(|offset_us| {
-            offset_us >= compute_offset_us(self.min_time_us, now.boot_us)
-                && (survey.has_agreeing_quorum(offset_us) || (can_start_cold && survey.is_median(offset_us)))
-        });
+        self.has_valid_estimate = estimate_us.is_some_and(|offset_us| offset_us >= min_offset_us);
+        self.is_anchored = self.has_valid_estimate
+            && (survey.has_agreeing_quorum(self.offset_us)
+                || (can_start_cold && survey.is_median(self.offset_us)));
     }
 
     /// Returns the offset of this machine's wall clock, moved to the median of the verifiers' wall clocks.

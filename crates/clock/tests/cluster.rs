@@ -19,6 +19,8 @@ struct Machine {
     /// A liar adds this to each asker's own time, and reports the sum as both of its clocks.
     lie_us: Option<i64>,
     is_up: bool,
+    /// It has no block yet.
+    is_lagging: bool,
 }
 
 /// The last machine is a sequencer.
@@ -46,6 +48,7 @@ impl Cluster {
             wall_error_us: 0,
             lie_us: None,
             is_up: true,
+            is_lagging: false,
         };
         let machines = keys.committee.get_nodes().map(create_machine).collect();
         Self { keys, machines, true_us: START_US, final_timestamp_us: 0 }
@@ -119,7 +122,8 @@ impl Cluster {
 
     fn run_step(&mut self, node: usize) {
         let now = self.read_clocks(node);
-        let Some(request) = self.machines[node].clock.run_step(now, self.final_timestamp_us) else { return };
+        let final_timestamp_us = if self.machines[node].is_lagging { 0 } else { self.final_timestamp_us };
+        let Some(request) = self.machines[node].clock.run_step(now, final_timestamp_us) else { return };
         let add_delay = |time: MachineTime, delay_us| MachineTime {
             boot_us: time.boot_us + delay_us,
             wall_us: time.wall_us + delay_us,
@@ -429,4 +433,55 @@ fn restarts_and_reboots_do_not_refill_the_step_budget() {
         }
         assert!((19 * SECOND..21 * SECOND).contains(&cluster.get_error_us(0)));
     }
+}
+
+#[test]
+fn lagging_verifiers_spread_no_anchor_that_the_last_block_disproves() {
+    for lagging_count in 1..=2 {
+        let mut cluster = Cluster::new(&[1; 4]);
+        cluster.final_timestamp_us = (START_US - 600 * SECOND) as u64;
+        cluster.set_wall_errors(0..5, -3 * HOUR);
+        for is_lagging in [true, false] {
+            cluster.machines[4 - lagging_count..4].iter_mut().for_each(|it| it.is_lagging = is_lagging);
+            cluster.run_for(3 * SECOND);
+        }
+        for node in 0..5 {
+            cluster.set_wall_errors([node], 0);
+            cluster.run_for(3 * SECOND);
+        }
+        cluster.expect_errors_below(10 * SECOND, 30 * MS);
+    }
+}
+
+#[test]
+fn paused_verifier_rejoins_the_later_anchor_while_half_of_the_stake_has_rebooted_with_slow_clocks() {
+    for error_us in [-HOUR, -17 * SECOND] {
+        let mut cluster = Cluster::start(&[1; 4]);
+        cluster.pause_machines(&[1], 15 * SECOND);
+        cluster.set_wall_errors([1], 0);
+        cluster.set_wall_errors([2, 3], error_us);
+        (2..4).for_each(|node| cluster.restart_node(node, true));
+        cluster.run_for(2 * SECOND);
+        // The time slews by 1% towards slow clocks that are near enough.
+        cluster.expect_errors_below(10 * SECOND, 150 * MS);
+    }
+}
+
+#[test]
+fn node_without_an_anchor_offers_clients_only_an_estimate_that_a_quorum_gave() {
+    let mut cluster = Cluster::new(&[1; 4]);
+    let has_time = |cluster: &Cluster| cluster.machines[0].clock.find_cluster_offset_us().is_some();
+    cluster.final_timestamp_us = START_US as u64;
+    cluster.machines[2..4].iter_mut().for_each(|machine| machine.is_up = false);
+    cluster.run_for(5 * SECOND);
+    assert!(!has_time(&cluster), "without a quorum");
+    cluster.set_wall_errors(0..5, -HOUR);
+    cluster.run_for(SECOND);
+    cluster.machines[2].is_up = true;
+    cluster.run_for(5 * SECOND);
+    assert!(!has_time(&cluster), "before the last block");
+    cluster.set_wall_errors([0, 1, 2], HOUR);
+    cluster.set_wall_errors([1], 0);
+    cluster.run_for(SECOND);
+    assert!(has_time(&cluster) && cluster.get_error_us(0).abs() < 20 * MS);
 }

@@ -70,7 +70,7 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
 pub(crate) struct StatusReply {
     pub status: NodeStatus,
     /// How far the node's time is ahead of the gateway's.
-    clock_offset_us: i128,
+    clock_offset_us: Option<i128>,
 }
 
 /// Returns the replies of those `nodes` that answer within `SURVEY_TIMEOUT`.
@@ -81,7 +81,8 @@ pub(crate) async fn read_node_statuses(
     let reader = &reader.with_timeout(SURVEY_TIMEOUT);
     let replies = join_all(nodes.map(|node| async move {
         let status = reader.read_status(node).await.ok()?;
-        let clock_offset_us = i128::from(status.clock_us) - i128::from(reader.get_time_us());
+        let clock_offset_us =
+            status.find_time_us().map(|time_us| i128::from(time_us) - i128::from(reader.get_time_us()));
         Some((node, StatusReply { status, clock_offset_us }))
     }));
     replies.await.into_iter().flatten().collect()
@@ -112,10 +113,10 @@ async fn diagnose_stall(reader: &Reader) -> Vec<HealthProblem> {
     if !unreachable_names.is_empty() {
         messages.push(format!("the gateway has no answer from {unreachable_names}"));
     }
-    let mut offsets_us: Vec<_> = replies.values().map(|reply| reply.clock_offset_us).collect();
+    let mut offsets_us: Vec<_> = replies.values().filter_map(|reply| reply.clock_offset_us).collect();
     offsets_us.sort_unstable();
     let wrong_clocks = format_list(committee.get_nodes().filter_map(|node| {
-        let offset_us = get_reply(node)?.clock_offset_us - offsets_us[offsets_us.len() / 2];
+        let offset_us = get_reply(node)?.clock_offset_us? - offsets_us[offsets_us.len() / 2];
         (offset_us.abs() > 1_000 * i128::from(committee.max_clock_skew_ms)).then(|| {
             format!(
                 "the clock of {} is {} the nodes' median",

@@ -117,6 +117,12 @@ impl SharedClock {
         MachineTime::read_boot_us().saturating_add_signed(self.offset_us.load(Ordering::Relaxed))
     }
 
+    /// Returns `get_time_us`, unless that is only this machine's wall clock or is known to be wrong.
+    pub fn find_cluster_time_us(&self) -> Option<u64> {
+        let offset_us = self.clock.lock().find_cluster_offset_us()?;
+        Some(MachineTime::read_boot_us().saturating_add_signed(offset_us))
+    }
+
     /// Keeps a node that has just booted from stamping or judging a block by a wrong wall clock.
     pub fn wait_for_anchor(&self) {
         let deadline = Instant::now() + ANCHOR_TIMEOUT;

@@ -79,11 +79,13 @@ impl Journal {
         loop {
             let batch = self.queue.take_items(MAX_SYNC_DELAY);
             let start = Instant::now();
+            shared.status.lock().journal_write_start = Some(start);
             batch.iter().try_for_each(|(records, _)| writer.append(records))?;
             if writer.has_unsynced_records() {
                 writer.sync()?;
                 shared.metrics.record_stage(Stage::Sync, start.elapsed());
             }
+            shared.status.lock().journal_write_start = None;
             let (mut last_sequence, mut written_bytes) = (None, 0);
             for (records, completion) in batch {
                 written_bytes += count_block_bytes(&records);

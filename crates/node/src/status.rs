@@ -4,6 +4,8 @@ mod problems;
 mod quorum;
 mod survey;
 
+use std::time::{Duration, Instant};
+
 use attestlog_clock::MachineTime;
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_ledger::CapacityUsage;
@@ -21,6 +23,8 @@ use crate::shared::Shared;
 const STALL_AGE_US: u64 = 2_000_000;
 /// A head that is further below the highest certificate is still catching up.
 const MAX_RECENT_HEAD_LAG: u64 = 16;
+/// A vote that waits this long for the disk is of no use to any view.
+const MAX_JOURNAL_WRITE_DURATION: Duration = Duration::from_secs(5);
 
 /// Written by the driver.
 #[derive(Default)]
@@ -39,6 +43,8 @@ pub struct StatusBoard {
     pub problems: ProblemBoard,
     /// Why the state on disk was unusable, until a downloaded one has replaced it.
     pub state_load_error: Option<String>,
+    /// Set by the journal's thread while it writes and syncs a batch.
+    pub journal_write_start: Option<Instant>,
     /// The last one that this sequencer sent, or that this other node received.
     silence_report: Option<quorum::SilenceReport>,
     head: HeadTracker,
@@ -48,6 +54,11 @@ pub struct StatusBoard {
 }
 
 impl StatusBoard {
+    /// Returns how long the journal has waited for the disk, if that exceeds `MAX_JOURNAL_WRITE_DURATION`.
+    fn find_journal_stall(&self) -> Option<Duration> {
+        Some(self.journal_write_start?.elapsed()).filter(|duration| *duration > MAX_JOURNAL_WRITE_DURATION)
+    }
+
     pub fn set_committee(&mut self, committee: &Committee) {
         self.vote_heights
             .resize(committee.get_verifiers().next_back().map_or(0, |last| usize::from(last) + 1), 0);
@@ -74,7 +85,9 @@ impl Shared {
         NodeStatus {
             name: committee.get_node(replica.node).name.clone(),
             ready: ready && !self.has_unsafe_gap(&board),
-            voting: ready && board.core.is_some_and(|core| core.voting),
+            voting: ready
+                && board.core.is_some_and(|core| core.voting)
+                && board.find_journal_stall().is_none(),
             head: ready.then_some(head),
             epoch: committee.epoch,
             protocol_version: committee.get_config().protocol_version,
@@ -86,7 +99,7 @@ impl Shared {
             history_safe: ready && board.is_history_safe,
             catch_up: board.catch_up.clone().or(replay_progress),
             problems: self.list_problems(&board),
-            clock_us: self.read_clocks().wall_us,
+            clock_us: self.clock.find_cluster_time_us().unwrap_or(NodeStatus::UNKNOWN_TIME_US),
             finality_latency_us: board.finality_latency_us,
             vote_heights: board.vote_heights.clone(),
         }

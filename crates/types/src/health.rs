@@ -171,6 +171,15 @@ impl From<&NodeStatus> for NodeSummary {
     }
 }
 
+impl NodeStatus {
+    /// The `clock_us` of a server that does not know the cluster's time.
+    pub const UNKNOWN_TIME_US: u64 = 0;
+
+    pub fn find_time_us(&self) -> Option<u64> {
+        Some(self.clock_us).filter(|time_us| *time_us != Self::UNKNOWN_TIME_US)
+    }
+}
+
 /// Lets a node list the state of its peers.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum SurveyMessage {

@@ -10,7 +10,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from core_support import create_cluster, create_transfer
 
-IS_EXPECTED_TO_FAIL = True
 VERIFIER = "verifier-0"
 # Above the 30 s after which a node reports `unresponsive`.
 HANG_SECONDS = 40

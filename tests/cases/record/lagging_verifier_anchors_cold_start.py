@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, find_faketime_library, run_case
 from record_support import build_transfer, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 LAGGING_VERIFIER = "verifier-3"
 DAY_SECONDS, OUTAGE_SECONDS, CLOCK_ERROR_SECONDS = 86_400, 600, -3 * 3600
 

@@ -10,7 +10,6 @@ import signal
 from case_support import IS_CONTROL, create_hex_id, poll_until, run_case
 from storage_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 NODE = "verifier-0"
 OBSERVATION_SECONDS = 60

@@ -11,7 +11,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from stress_support import create_transfers, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root", "strace"]
 HANG_SECONDS = 40

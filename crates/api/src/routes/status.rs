@@ -49,9 +49,10 @@ pub(super) struct Status {
     #[serde(flatten)]
     #[schema(inline, value_type = Head)]
     head: Head,
-    /// The cluster's time, which no step of a wall clock moves. New ids should have this time.
-    #[schema(value_type = String, format = DateTime)]
-    time: Time,
+    /// The cluster's time, which no step of a wall clock moves. New ids should have this time. Omitted while unknown.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    time: Option<Time>,
     view: u64,
     /// The name of the sequencer of `view`.
     sequencer: String,
@@ -136,6 +137,7 @@ impl Status {
         let sequencer = epochs.find_member(status.sequencer);
         Self {
             verifiers: verifiers.collect(),
+            time: status.find_time_us().map(Time),
             name: status.name,
             version: env!("CARGO_PKG_VERSION"),
             cluster_id: committee.get_cluster_id(),
@@ -146,7 +148,6 @@ impl Status {
             ready: status.ready,
             voting: status.voting,
             head: status.head.filter(|_| status.ready || status.voting).map(Head::from).unwrap_or_default(),
-            time: Time(status.clock_us),
             view: status.view,
             sequencer: sequencer.map(|node| node.name.clone()).unwrap_or_default(),
             history_start_height: status.history_start_height,

@@ -112,8 +112,10 @@ impl Shared {
         let mut samples = Samples::default();
         while !committee.is_quorum(samples.sum_stake()) {
             let (verifier, reply) = queries.next().await?;
-            if let Ok(Answer::Status(status)) = reply.map(|reply| reply.answer) {
-                let range = OffsetRange::from_reply(status.clock_us, sent_us, MachineTime::read_boot_us());
+            if let Ok(Answer::Status(status)) = reply.map(|reply| reply.answer)
+                && let Some(time_us) = status.find_time_us()
+            {
+                let range = OffsetRange::from_reply(time_us, sent_us, MachineTime::read_boot_us());
                 samples.add_sample(range, committee.get_stake(verifier));
             }
         }

@@ -19,6 +19,7 @@ impl Shared {
         problems.extend(board.problems.list_problems());
         problems.extend(self.clock.find_problem());
         problems.extend(find_driver_problem(board, now));
+        problems.extend(self.find_journal_problem(board));
         problems.extend(match board.core {
             Some(core) => self.find_core_problem(board, &core, now),
             None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
@@ -38,6 +39,21 @@ impl Shared {
         );
         problems.sort_by_key(|problem| problem.kind);
         problems
+    }
+
+    /// The node still follows the log from memory, but a verifier's votes wait for the journal.
+    fn find_journal_problem(&self, board: &StatusBoard) -> Option<HealthProblem> {
+        let cause = format!(
+            "a write to the journal in {} has not completed for {} s",
+            self.data_directory.display(),
+            board.find_journal_stall()?.as_secs()
+        );
+        Some(match self.replica.get_committee().is_verifier(self.replica.node) {
+            true => {
+                HealthProblem::new(ProblemKind::NotVoting, format!("this verifier does not vote: {cause}"))
+            }
+            false => HealthProblem::new(ProblemKind::Maintenance, cause),
+        })
     }
 
     fn find_core_problem(&self, board: &StatusBoard, core: &CoreStatus, now: Time) -> Option<HealthProblem> {
