@@ -165,11 +165,8 @@ impl CatchUp {
     pub fn handle_reply(&mut self, from: NodeIndex, request: SyncRequest, reply: SyncReply, now_us: u64) {
         self.requests.set_time(now_us);
         let membership = self.resources.replica.get_membership();
-        if let SyncRequest::Holdings { nonce } = request {
-            if let SyncReply::Holdings(statement) = reply {
-                self.guard.handle_statement(&membership.roster.nodes, from, nonce, *statement);
-            }
-            return;
+        if let SyncRequest::Holdings { nonce } | SyncRequest::BasicHoldings { nonce } = request {
+            return self.guard.handle_statement(&membership.roster.nodes, from, nonce, reply);
         }
         if let SyncRequest::BlockHash { height } = request {
             return self.confirmer.handle_reply(from, height, reply);
@@ -195,7 +192,8 @@ impl CatchUp {
     pub fn run_step(&mut self, now_us: u64, outputs: &mut Vec<Output>) -> u64 {
         self.requests.set_time(now_us);
         self.requests.set_committee(self.resources.replica.get_committee());
-        self.confirmer.run_step(&self.resources, self.state_sync.is_some(), &self.requests, outputs);
+        let is_syncing = self.state_sync.is_some();
+        self.confirmer.run_step(&self.resources, is_syncing, &self.guard, &self.requests, outputs);
         if let Some(height) = self.resources.replica.chain.get_reader().get_fork_height() {
             if !std::mem::replace(&mut self.is_fork_reported, true) {
                 self.backfill.pause_until(u64::MAX);

@@ -29,6 +29,8 @@ pub(crate) struct Coverage {
     accepting_stake: u64,
     /// The logs and archives of any role that hold the heights.
     pub copy_count: u64,
+    /// The nodes that store the heights below a gap. They count as no copy.
+    unconfirmed_count: u64,
     /// The nodes that have archived the heights, or hold them and will.
     archive_count: u64,
     /// Those of them whose copy a wipe does not touch.
@@ -69,7 +71,8 @@ impl Coverage {
 
     /// Whether the heights were discarded on purpose by every node that has stated its holdings.
     pub fn is_discarded(&self, committee: &Committee) -> bool {
-        self.copy_count == 0 && self.expired_replacement_stake > committee.get_total_stake() / 3
+        self.copy_count + self.unconfirmed_count == 0
+            && self.expired_replacement_stake > committee.get_total_stake() / 3
     }
 
     /// Whether the heights outlast the next wipe without the subject's copy. No minority of the stake can make it
@@ -112,7 +115,11 @@ impl Coverage {
         } else {
             return None;
         };
-        Some(if self.copy_count == 0 { Shortage::NoCopy } else { shortage })
+        Some(match (self.copy_count, self.unconfirmed_count) {
+            (0, 0) => Shortage::NoCopy,
+            (0, _) => Shortage::UnconfirmedCopy,
+            _ => shortage,
+        })
     }
 }
 
@@ -194,6 +201,7 @@ pub(crate) fn compute_coverage(
         let stored = subtract_ranges([&stated.held_ranges[..], &stated.archived_ranges].concat(), []);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
         add_ranges(&stored, |sum| &mut sum.copy_count, 1);
+        add_ranges(&stated.unconfirmed_ranges, |sum| &mut sum.unconfirmed_count, 1);
         add_ranges(&stated.archived_ranges, |sum| &mut sum.archived_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
         add_ranges(&expired, |sum| &mut sum.expired_stake, stake);
@@ -204,7 +212,10 @@ pub(crate) fn compute_coverage(
         if lifetime_ms > majority_lifetime_ms || (is_permanent && has_majority_pruned) {
             add_ranges(&stated.held_ranges, |sum| &mut sum.lasting_count, 1);
             if is_observer || subject.own_node == Some(node) {
-                add_ranges(&unexpired, |sum| &mut sum.keeper_count, 1);
+                // An expired block that awaits archiving is in the data directory alone.
+                let awaited = if is_permanent { &stated.held_ranges[..] } else { &[] };
+                let kept = subtract_ranges([&unexpired, awaited].concat(), []);
+                add_ranges(&kept, |sum| &mut sum.keeper_count, 1);
             }
         }
         if lifetime_ms >= subject.lifetime_ms {
@@ -242,6 +253,8 @@ pub enum Shortage {
         holding_stake: u64,
         total_stake: u64,
     },
+    /// The only stored blocks lie below a gap, and may be of a replaced log.
+    UnconfirmedCopy,
     NoCopy,
 }
 
@@ -270,6 +283,11 @@ impl fmt::Display for RangeAtRisk {
                 formatter,
                 "heights {first} to {last} are held by reachable verifiers with stake {holding_stake} of \
                  {total_stake}, and need more than half; empty no disk until the backfill ends"
+            ),
+            Shortage::UnconfirmedCopy => write!(
+                formatter,
+                "the only copy of heights {first} to {last} lies below a gap, and is not confirmed yet; empty no disk \
+                 until the gap is filled or its loss is accepted"
             ),
             Shortage::NoCopy => write!(
                 formatter,

@@ -14,10 +14,10 @@ use attestlog_types::holdings::{Holdings, has_overlap};
 use attestlog_types::{Committee, NodeIndex, Role};
 use borsh::BorshSerialize;
 
-use crate::Output;
 use crate::coverage::{Coverage, RangeAtRisk, Subject, compute_coverage, list_ranges_at_risk};
 use crate::readiness::HoldingsSurvey;
-use crate::statements::{HoldingStatement, StatementPoll};
+use crate::statements::StatementPoll;
+use crate::{Output, SyncReply};
 
 const ASSESSMENT_INTERVAL_US: u64 = 250_000;
 /// After its start, a node waits this long for every peer's statement before it reports a shortage.
@@ -87,14 +87,19 @@ impl HistoryGuard {
         holders.map(|(peer, _)| peer).collect()
     }
 
+    /// Iterates over the peers' current statements.
+    pub fn iter_holdings(&self) -> impl Iterator<Item = (NodeIndex, &Holdings)> {
+        self.poll.iter_holdings()
+    }
+
     pub fn handle_statement(
         &mut self,
         committee: &Committee,
         peer: NodeIndex,
         nonce: [u8; 32],
-        statement: HoldingStatement,
+        reply: SyncReply,
     ) {
-        if self.poll.record_statement(committee, peer, nonce, statement) && self.is_waiting() {
+        if self.poll.record_statement(committee, peer, nonce, reply) && self.is_waiting() {
             self.next_assessment_us = 0;
         }
     }

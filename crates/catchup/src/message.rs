@@ -1,5 +1,6 @@
 //! The messages of state sync and backfill. No data in a reply is used without a certificate, a hash or a blocking set.
 
+use attestlog_types::holdings::BasicHoldings;
 use attestlog_types::state::StateManifest;
 use attestlog_types::{Certificate, DecodeError, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,8 +35,8 @@ pub enum SyncRequest {
     Anchor {
         max_height: u64,
     },
-    /// Which blocks the peer holds, signed together with `nonce`.
-    Holdings {
+    /// The form of `Holdings` that releases up to 0.2.0 send and answer.
+    BasicHoldings {
         nonce: [u8; 32],
     },
     /// The hash of the peer's final block at `height`. Earlier releases drop this request.
@@ -44,6 +45,10 @@ pub enum SyncRequest {
     },
     /// The last height in the peer's archive, even if its log ends below that. Earlier releases drop this request.
     ArchiveHeight,
+    /// Which blocks the peer holds, signed together with `nonce`. Earlier releases drop this request.
+    Holdings {
+        nonce: [u8; 32],
+    },
 }
 
 impl SyncRequest {
@@ -53,6 +58,7 @@ impl SyncRequest {
             Self::Head
             | Self::Manifest { .. }
             | Self::Holdings { .. }
+            | Self::BasicHoldings { .. }
             | Self::BlockHash { .. }
             | Self::ArchiveHeight => Priority::Urgent,
             Self::Blocks { is_backfill: true, .. } => Priority::Background,
@@ -75,11 +81,12 @@ pub enum SyncReply {
         blocks: Vec<Bytes>,
         certificates: Vec<Certificate>,
     },
-    Holdings(Box<HoldingStatement>),
+    BasicHoldings(Box<HoldingStatement<BasicHoldings>>),
     /// The peer does not hold the data: not yet, or no longer.
     Unavailable,
     BlockHash(Hash),
     ArchiveHeight(u64),
+    Holdings(Box<HoldingStatement>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

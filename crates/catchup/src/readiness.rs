@@ -13,6 +13,9 @@ use attestlog_types::{Committee, NodeIndex, PublicKey, Role, SigningKey};
 
 use crate::coverage::{Coverage, Subject, compute_coverage, extend_current_holdings};
 
+/// A node of an earlier release does not state its `retention`, which may be longer than any other.
+const UNSTATED_LIFETIME_MS: u64 = PERMANENT_LIFETIME_MS - 1;
+
 /// From the node's status.
 pub struct MemberHealth {
     pub is_ready: bool,
@@ -40,8 +43,8 @@ impl HoldingsSurvey {
         current_timestamp_us: u64,
     ) -> Self {
         extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
-        let lifetimes_ms =
-            holdings.iter().filter_map(|(node, it)| Some((*node, it.find_lifetime_ms()?))).collect();
+        let get_lifetime_ms = |stated: &Holdings| stated.find_lifetime_ms().unwrap_or(UNSTATED_LIFETIME_MS);
+        let lifetimes_ms = holdings.iter().map(|(node, stated)| (*node, get_lifetime_ms(stated))).collect();
         Self { holdings, last_height, lifetimes_ms, is_own_gap_safe: false }
     }
 
@@ -55,20 +58,11 @@ impl HoldingsSurvey {
         remaining.retain(|node, _| next.is_member(*node));
         for (node, member) in current.iter_members().filter(|(node, _)| !next.is_member(*node)) {
             let stated = self.holdings.get(&node);
-            let default_ms =
-                (stated.is_none() && member.role == Role::Observer).then_some(PERMANENT_LIFETIME_MS);
-            let lifetime_ms = self.lifetimes_ms.get(&node).copied().or(default_ms).or(stated.map(|_| 0));
+            let default_ms = (member.role == Role::Observer).then_some(PERMANENT_LIFETIME_MS);
+            let lifetime_ms = self.lifetimes_ms.get(&node).copied().or(default_ms);
             let Some(lifetime_ms) = lifetime_ms else { continue };
-            let kept_ranges = stated.map_or(vec![1..=self.last_height], |stated| {
-                let expired = (lifetime_ms < PERMANENT_LIFETIME_MS).then_some(0..=stated.expired_height);
-                let retained = subtract_ranges(stated.held_ranges.clone(), expired);
-                let outside = [0..=0, self.last_height + 1..=u64::MAX];
-                // An archive that cannot be read is not stated, and may hold all that its node has pruned.
-                let pruned = Vec::from_iter(
-                    (lifetime_ms == PERMANENT_LIFETIME_MS).then_some(1..=stated.expired_height),
-                );
-                subtract_ranges([retained, pruned, stated.archived_ranges.clone()].concat(), outside)
-            });
+            let kept_ranges = stated
+                .map_or(vec![1..=self.last_height], |it| list_kept_ranges(it, lifetime_ms, self.last_height));
             let Some(first_height) = kept_ranges.first().map(|range| *range.start()) else { continue };
             let subject = Subject { own_node: None, lifetime_ms };
             let coverage = compute_coverage(&next, &remaining, subject, self.last_height);
@@ -84,17 +78,30 @@ impl HoldingsSurvey {
                 // Without an observer, the range grows as the others prune, so a narrower consent would never suffice.
                 let has_observer = coverage.last().is_some_and(|(_, it)| it.has_observer());
                 let last_height = if has_observer { *last.end() } else { self.last_height };
-                return Err(describe_dependency(&member.name, *first.start()..=last_height));
+                let advice = if lifetime_ms == UNSTATED_LIFETIME_MS {
+                    "upgrade it so that it states its retention, "
+                } else {
+                    ""
+                };
+                return Err(describe_dependency(&member.name, advice, *first.start()..=last_height));
             }
         }
         Ok(())
     }
 }
 
-fn describe_dependency(name: &str, heights: RangeInclusive<u64>) -> String {
+/// Returns the heights up to `last_height` that a node holds or is meant to. Its statement omits the blocks that followed
+/// it, and those that are damaged, unreadable or unconfirmed for now.
+fn list_kept_ranges(stated: &Holdings, lifetime_ms: u64, last_height: u64) -> Vec<RangeInclusive<u64>> {
+    let first_height = if lifetime_ms == PERMANENT_LIFETIME_MS { 1 } else { stated.expired_height + 1 };
+    let stored = stated.held_ranges.iter().chain(&stated.archived_ranges).cloned();
+    subtract_ranges([first_height..=last_height], subtract_ranges(stated.accepted_losses.clone(), stored))
+}
+
+fn describe_dependency(name: &str, advice: &str, heights: RangeInclusive<u64>) -> String {
     let (first, last) = heights.into_inner();
     format!(
-        "heights {first} to {last} are not safe without {name}; keep it running until the next epoch's observers \
+        "heights {first} to {last} are not safe without {name}; {advice}keep it running until the next epoch's observers \
          have backfilled them, or give them up with `attestlog accept-loss --force --heights {first}-{last}`"
     )
 }
@@ -125,6 +132,8 @@ pub fn state_readiness(
             return Err(health.problem.unwrap_or("it is catching up".into()));
         }
         if epochs.get_latest().get_nodes().any(|node| config.find_member(node).is_none()) {
+            // A survey from before the first block shows no node as a keeper.
+            let survey = survey.filter(|survey| survey.last_height > 0);
             let survey = survey.ok_or("it does not know yet which blocks its peers hold")?;
             survey.check_handover(epochs.get_latest(), config)?;
         }
@@ -149,6 +158,7 @@ mod tests {
             held_ranges: vec![first_height..=100],
             has_retention: expired_height.is_some(),
             expired_height: expired_height.unwrap_or(0),
+            lifetime_ms: expired_height.map(|_| 90),
             ..Holdings::default()
         }
     }
@@ -212,11 +222,32 @@ mod tests {
     }
 
     #[test]
+    fn last_keeper_does_not_leave_on_a_statement_that_omits_its_blocks() {
+        let before_first_block = Holdings::default();
+        let unreadable = hold_from(61, None);
+        let earlier_release = Holdings { lifetime_ms: None, ..hold_from(1, Some(0)) };
+        for keeper in [before_first_block, unreadable, earlier_release] {
+            // The other observer lacks the oldest blocks.
+            let edits = [(5, Some(keeper)), (6, Some(hold_from(61, None)))];
+            assert!(check_change(&[5], 0, &edits).unwrap_err().starts_with("heights 1 to 60 "));
+        }
+    }
+
+    #[test]
+    fn earlier_loss_is_no_consent_to_the_removal_of_the_last_keeper() {
+        let accept_loss = |holdings| Some(Holdings { accepted_losses: vec![1..=40], ..holdings });
+        let mut edits = Vec::from_iter((0..7).map(|node| (node, accept_loss(hold_from(41, Some(0))))));
+        edits.push((5, accept_loss(hold_from(41, None))));
+        assert!(check_change(&[5], 0, &edits).unwrap_err().starts_with("heights 41 to 100 "));
+    }
+
+    #[test]
     fn last_keeper_leaves_only_after_an_archive_a_retention_or_an_accepted_loss() {
         assert_eq!(check_change(&[0, 5], 0, &[(5, None)]), Ok(()));
         assert!(check_change(&[5], 0, &[(6, None)]).is_err());
         assert!(check_change(&LEAVING, 0, &[]).unwrap_err().starts_with("heights 1 to 100 "));
-        let archive = Some(Holdings { archived_ranges: vec![1..=40], ..hold_from(41, Some(60)) });
+        let archive =
+            Some(Holdings { archived_ranges: vec![1..=40], lifetime_ms: None, ..hold_from(41, Some(60)) });
         assert_eq!(check_change(&LEAVING, 0, &[(0, archive.clone())]), Ok(()));
         let pruning = LEAVING.map(|node| (node, Some(hold_from(41, Some(59)))));
         assert_eq!(check_change(&LEAVING, 0, &pruning), Ok(()));

@@ -1,12 +1,12 @@
 //! Signed statements of which blocks a node holds, and the periodic requests for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::holdings::Holdings;
 use attestlog_types::{Committee, Domain, NodeIndex, Signature, SigningKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Output, SyncRequest};
+use crate::{Output, SyncReply, SyncRequest};
 
 const STATEMENT_DOMAIN: Domain = Domain::new("attestlog/1/holdings");
 const NONCE_DOMAIN: Domain = Domain::new("attestlog/1/holdings-nonce");
@@ -19,23 +19,24 @@ const URGENT_RATE_FACTOR: u64 = 10;
 const VALID_INTERVAL_COUNT: u64 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HoldingStatement {
-    pub holdings: Holdings,
+pub struct HoldingStatement<H = Holdings> {
+    pub holdings: H,
     signature: Signature,
 }
 
-impl HoldingStatement {
+impl<H: BorshSerialize> HoldingStatement<H> {
     /// `committee` is `Roster::nodes`, so that the statement also counts for a peer in another epoch.
-    pub fn sign(committee: &Committee, key: &SigningKey, nonce: [u8; 32], holdings: Holdings) -> Self {
+    pub fn sign(committee: &Committee, key: &SigningKey, nonce: [u8; 32], holdings: H) -> Self {
         let signature = committee.sign_value(key, &STATEMENT_DOMAIN, &(nonce, &holdings));
         Self { holdings, signature }
     }
 
-    fn is_valid(&self, committee: &Committee, signer: NodeIndex, nonce: [u8; 32]) -> bool {
-        self.holdings.is_well_formed()
-            && committee
-                .verify_value(signer, &STATEMENT_DOMAIN, &(nonce, &self.holdings), &self.signature)
-                .is_ok()
+    fn verify_holdings(self, committee: &Committee, signer: NodeIndex, nonce: [u8; 32]) -> Option<Holdings>
+    where
+        H: Into<Holdings>,
+    {
+        committee.verify_value(signer, &STATEMENT_DOMAIN, &(nonce, &self.holdings), &self.signature).ok()?;
+        Some(self.holdings.into()).filter(Holdings::is_well_formed)
     }
 }
 
@@ -48,6 +49,8 @@ pub(crate) struct StatementPoll {
     /// An unanswered request is repeated with its nonce, so that a reply may take longer than a round.
     open_requests: BTreeMap<NodeIndex, ([u8; 32], u64)>,
     statements: BTreeMap<NodeIndex, (Holdings, u64)>,
+    /// The peers that have answered `SyncRequest::Holdings` since they connected. The others may be of an earlier release.
+    upgraded_peers: BTreeSet<NodeIndex>,
 }
 
 impl StatementPoll {
@@ -58,6 +61,7 @@ impl StatementPoll {
             last_round_us: None,
             open_requests: BTreeMap::new(),
             statements: BTreeMap::new(),
+            upgraded_peers: BTreeSet::new(),
         }
     }
 
@@ -95,6 +99,10 @@ impl StatementPoll {
             let request = (NONCE_DOMAIN.hash_value(&(self.nonce, to)).0, now_us + self.get_validity_us());
             let (nonce, _) = *self.open_requests.entry(to).or_insert(request);
             outputs.push(Output::Request { to, request: SyncRequest::Holdings { nonce } });
+            // It comes second, so a peer that answers both closes the request with the whole statement.
+            if !self.upgraded_peers.contains(&to) {
+                outputs.push(Output::Request { to, request: SyncRequest::BasicHoldings { nonce } });
+            }
         }
         now_us + interval_us
     }
@@ -105,21 +113,26 @@ impl StatementPoll {
         committee: &Committee,
         peer: NodeIndex,
         nonce: [u8; 32],
-        statement: HoldingStatement,
+        reply: SyncReply,
     ) -> bool {
         let request = self.open_requests.get(&peer).filter(|(open_nonce, _)| *open_nonce == nonce);
         let Some(&(_, expiry_us)) = request else { return false };
+        let holdings = match reply {
+            SyncReply::Holdings(statement) => {
+                self.upgraded_peers.insert(peer);
+                statement.verify_holdings(committee, peer, nonce)
+            }
+            SyncReply::BasicHoldings(statement) => statement.verify_holdings(committee, peer, nonce),
+            _ => return false,
+        };
         // An invalid statement also closes the request, so that a peer gets one signature check in each round.
         self.open_requests.remove(&peer);
-        let is_valid = statement.is_valid(committee, peer, nonce);
-        if is_valid {
-            self.statements.insert(peer, (statement.holdings, expiry_us));
-        }
-        is_valid
+        holdings.map(|holdings| self.statements.insert(peer, (holdings, expiry_us))).is_some()
     }
 
     /// The peer may return with an empty disk.
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
         self.statements.remove(&peer);
+        self.upgraded_peers.remove(&peer);
     }
 }

@@ -161,7 +161,9 @@ impl VerifiedReads {
                 return Err(QueryError::Invalid("only nodes answer the steps of a renewal".into()));
             }
             Query::Readiness => return Err(QueryError::Invalid("only nodes take part in an epoch".into())),
-            Query::Holdings => return Err(QueryError::Invalid("only nodes hold blocks".into())),
+            Query::Holdings | Query::BasicHoldings => {
+                return Err(QueryError::Invalid("only nodes hold blocks".into()));
+            }
             Query::CommitHeight => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
             }

@@ -119,7 +119,12 @@ impl Replica {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
                 return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
             }
-            Query::Status | Query::Reports | Query::Holdings | Query::Readiness | Query::Traces { .. } => {
+            Query::Status
+            | Query::Reports
+            | Query::Holdings
+            | Query::BasicHoldings
+            | Query::Readiness
+            | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
             }
         };

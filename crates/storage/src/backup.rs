@@ -158,6 +158,8 @@ fn copy_files(
     let (segments, snapshots) = (destination.join(SEGMENT_DIRECTORY), destination.join(SNAPSHOT_DIRECTORY));
     segments.create()?;
     snapshots.create()?;
+    let replaced_times = source.log.state.read().replaced_times.clone();
+    replaced_times.write_file(&segments, source.log.genesis.get_cluster_id())?;
     copy_segments(source, &segments, completeness)?;
     seal_journal_blocks(source, segments.clone())?;
     // The source's node may have pruned or repaired a segment meanwhile, so only the copy tells what it holds.

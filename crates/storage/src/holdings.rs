@@ -108,9 +108,12 @@ impl LogReader {
             has_retention: expiry_us.is_some(),
             expired_height: state.pruned_height,
             lifetime_ms: Some(state.policy.get_lifetime_ms()),
+            unconfirmed_ranges: limit_ranges(state.list_unconfirmed_ranges()),
+            replaced_times_us: state.replaced_times.0.clone(),
         };
         if state.fork_height.is_some() {
             (holdings.held_ranges, holdings.archived_ranges) = Default::default();
+            (holdings.unconfirmed_ranges, holdings.replaced_times_us) = Default::default();
         }
         drop(state);
         if let Some(height) = expiry_us.and_then(|expiry_us| self.find_expired_height(&ranges, expiry_us)) {

@@ -1,5 +1,6 @@
 //! The state that the writer, the readers and the maintenance share, and cached access to the files.
 
+mod replaced_times;
 mod unconfirmed;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
+use self::replaced_times::ReplacedTimes;
 pub(crate) use self::unconfirmed::{UnconfirmedBlock, UnconfirmedList};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};
@@ -67,6 +69,7 @@ pub(crate) struct LogState {
     pub is_unconfirmed_list_stored: bool,
     pub fork_height: Option<u64>,
     pub replaced_segment_count: u64,
+    pub replaced_times: ReplacedTimes,
 }
 
 pub(crate) struct Log {
@@ -109,6 +112,7 @@ impl LogState {
             is_unconfirmed_list_stored: true,
             fork_height: None,
             replaced_segment_count: 0,
+            replaced_times: ReplacedTimes::default(),
         }
     }
 
@@ -253,6 +257,7 @@ impl Log {
             frame_blocks: Mutex::new(Cache::new(cache_bytes / 8 * 3, frame_count)),
         };
         log.load_unconfirmed_list();
+        log.load_replaced_times();
         log
     }
 

@@ -7,14 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most ranges in each list of [`Holdings`].
 pub const MAX_HOLDING_RANGES: usize = 256;
+/// A binary whose latest protocol version is lower knows only [`BasicHoldings`].
+pub const HOLDINGS_VERSION: u16 = 3;
 /// The `lifetime_ms` of a node that never discards a block.
 pub const PERMANENT_LIFETIME_MS: u64 = 1 << 62;
-/// Earlier releases reject a further field, and ignore heights above the log. So `lifetime_ms` is encoded as a last
-/// range of `accepted_losses`, whose only height is this plus the value.
-const LIFETIME_BASE_HEIGHT: u64 = 1 << 63;
 
 /// Each list ascends, and its ranges are disjoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
@@ -29,32 +28,33 @@ pub struct Holdings {
     pub has_retention: bool,
     /// The blocks up to this height are older than the node's retention, whether or not it has pruned them yet.
     pub expired_height: u64,
-    /// How long the node keeps a block, in its log or its archive. Releases up to 0.2.0 do not state it.
+    /// How long the node keeps a block, in its log or its archive. `None` if this came as [`BasicHoldings`].
     pub lifetime_ms: Option<u64>,
+    /// The heights that the node stores below a gap, and hides until they are confirmed.
+    pub unconfirmed_ranges: Vec<RangeInclusive<u64>>,
+    /// The timestamps, in microseconds, of the blocks that an `attestlog recover` may have replaced.
+    pub replaced_times_us: Vec<RangeInclusive<u64>>,
 }
 
-impl BorshSerialize for Holdings {
+/// Encodes only the fields up to `expired_height`, as releases up to 0.2.0 do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BasicHoldings(pub Holdings);
+
+impl BorshSerialize for BasicHoldings {
     fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        let mut losses = self.accepted_losses.clone();
-        if let Some(lifetime_ms) = self.lifetime_ms {
-            let height = LIFETIME_BASE_HEIGHT + lifetime_ms.min(PERMANENT_LIFETIME_MS);
-            losses.truncate(MAX_HOLDING_RANGES - 1);
-            losses.push(height..=height);
-        }
-        let ranges = (&self.held_ranges, &self.archived_ranges, losses);
-        (self.durable_height, self.final_timestamp_us, ranges, self.has_retention, self.expired_height)
+        let Self(it) = self;
+        let ranges = (&it.held_ranges, &it.archived_ranges, &it.accepted_losses);
+        (it.durable_height, it.final_timestamp_us, ranges, it.has_retention, it.expired_height)
             .serialize(writer)
     }
 }
 
-impl BorshDeserialize for Holdings {
+impl BorshDeserialize for BasicHoldings {
     fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
         let (durable_height, final_timestamp_us, ranges, has_retention, expired_height) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (held_ranges, archived_ranges, mut accepted_losses): (_, _, Vec<RangeInclusive<u64>>) = ranges;
-        let heights = LIFETIME_BASE_HEIGHT..=LIFETIME_BASE_HEIGHT + PERMANENT_LIFETIME_MS;
-        let lifetime = accepted_losses.pop_if(|it| it.start() == it.end() && heights.contains(it.start()));
-        Ok(Self {
+        let (held_ranges, archived_ranges, accepted_losses) = ranges;
+        Ok(Self(Holdings {
             durable_height,
             final_timestamp_us,
             held_ranges,
@@ -62,8 +62,14 @@ impl BorshDeserialize for Holdings {
             accepted_losses,
             has_retention,
             expired_height,
-            lifetime_ms: lifetime.map(|range| range.start() - LIFETIME_BASE_HEIGHT),
-        })
+            ..Holdings::default()
+        }))
+    }
+}
+
+impl From<BasicHoldings> for Holdings {
+    fn from(basic: BasicHoldings) -> Self {
+        basic.0
     }
 }
 
@@ -88,8 +94,10 @@ impl Holdings {
                 && ranges.windows(2).all(|pair| pair[0].end() < pair[1].start())
         };
         self.expired_height.max(self.durable_height) < u64::MAX
+            && self.lifetime_ms <= Some(PERMANENT_LIFETIME_MS)
             && [&self.held_ranges, &self.archived_ranges, &self.accepted_losses]
                 .into_iter()
+                .chain([&self.unconfirmed_ranges, &self.replaced_times_us])
                 .all(is_list_well_formed)
     }
 
@@ -138,16 +146,14 @@ mod tests {
     }
 
     #[test]
-    fn lifetime_fits_in_the_encoding_of_earlier_releases() {
+    fn basic_holdings_have_the_encoding_of_earlier_releases() {
         type Ranges = Vec<RangeInclusive<u64>>;
-        for lifetime_ms in [None, Some(0), Some(90_000), Some(PERMANENT_LIFETIME_MS)] {
-            let holdings =
-                Holdings { accepted_losses: vec![1..=i64::MAX as u64], lifetime_ms, ..Holdings::default() };
-            let bytes = borsh::to_vec(&holdings).unwrap();
-            assert_eq!(borsh::from_slice::<Holdings>(&bytes).unwrap(), holdings);
-            let fields: (u64, u64, Ranges, Ranges, Ranges, bool, u64) = borsh::from_slice(&bytes).unwrap();
-            assert!(Holdings { accepted_losses: fields.4, ..Holdings::default() }.is_well_formed());
-        }
+        let basic = Holdings { durable_height: 9, accepted_losses: vec![1..=2], ..Holdings::default() };
+        let holdings = Holdings { lifetime_ms: Some(90), unconfirmed_ranges: vec![3..=4], ..basic.clone() };
+        let bytes = borsh::to_vec(&BasicHoldings(holdings)).unwrap();
+        let fields: (u64, u64, Ranges, Ranges, Ranges, bool, u64) = borsh::from_slice(&bytes).unwrap();
+        assert_eq!(fields, (9, 0, vec![], vec![], vec![1..=2], false, 0));
+        assert_eq!(borsh::from_slice::<BasicHoldings>(&bytes).unwrap().0, basic);
     }
 
     #[test]

@@ -10,7 +10,6 @@ from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import start_cluster
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS
 
-IS_EXPECTED_TO_FAIL = True
 OBSERVER = "observer-0"
 
 

@@ -1,14 +1,17 @@
 //! Asks the verifiers whether a block of this node is in their logs, where no hash link shows it.
 //!
-//! A blocking set includes a correct verifier, so the hash that it states for a height is the certified one.
+//! A blocking set includes a correct verifier, so the hash that it states for a height is the certified one. Where the
+//! verifiers no longer hold the height, they still know the times whose blocks a recovery has replaced.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use attestlog_storage::StorageError;
-use attestlog_types::holdings::has_overlap;
+use attestlog_types::holdings::{Holdings, has_overlap};
 use attestlog_types::{Committee, Hash, Header, NodeIndex};
 
 use super::Resources;
+use crate::history_guard::HistoryGuard;
 use crate::requests::{HEDGE_DELAY_US, Requests};
 use crate::{Output, SyncReply, SyncRequest};
 
@@ -97,6 +100,7 @@ impl BlockConfirmer {
         &mut self,
         resources: &Resources,
         is_syncing: bool,
+        guard: &HistoryGuard,
         requests: &Requests,
         outputs: &mut Vec<Output>,
     ) {
@@ -120,7 +124,8 @@ impl BlockConfirmer {
         if !is_syncing && reader.get_fork_height().is_none() && now_us >= self.next_maintenance_us {
             self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
             result = (result.and(resources.maintenance.maintain_unconfirmed_blocks()))
-                .and(self.apply_accepted_loss(resources));
+                .and(adopt_replaced_times(resources, guard))
+                .and(self.confirm_unreplaced_block(resources, guard));
             reader.set_maintenance_problem(TASK, result.err().map(|error| error.to_string()));
         } else if let Err(error) = result {
             reader.set_maintenance_problem(TASK, Some(error.to_string()));
@@ -143,13 +148,62 @@ impl BlockConfirmer {
         }
     }
 
-    /// No link can cross a lost range, and too few verifiers may hold the blocks below it. The operator's acceptance
-    /// of the loss then confirms them, unless a verifier has stated another hash.
-    fn apply_accepted_loss(&self, resources: &Resources) -> Result<(), StorageError> {
+    /// No link can cross a lost range, and too few verifiers may hold the blocks below it. Only a recovery or retired
+    /// keys can have put those into another log, so they are confirmed once both are ruled out. The operator's
+    /// acceptance of the loss stands in for what retired keys and peers of an earlier release leave open.
+    fn confirm_unreplaced_block(
+        &self,
+        resources: &Resources,
+        guard: &HistoryGuard,
+    ) -> Result<(), StorageError> {
         let Some(poll) = self.poll.as_ref().filter(|poll| poll.round_count > 1) else { return Ok(()) };
-        let accepted_losses = resources.replica.chain.get_reader().read_holdings().accepted_losses;
-        let is_confirmed = has_overlap(&accepted_losses, &(poll.height + 1..=poll.height + 1))
+        let (reader, membership) = (resources.replica.chain.get_reader(), resources.replica.get_membership());
+        let Some(header) = reader.read_unconfirmed_header()?.filter(|it| it.compute_hash() == poll.hash)
+        else {
+            return Ok(());
+        };
+        let (own, committee) = (reader.read_holdings(), membership.epochs.get_latest());
+        let is_accepted = |height| has_overlap(&own.accepted_losses, &(height..=height));
+        let mut times_us = iter_stated_times(committee, guard).chain(own.replaced_times_us.iter().cloned());
+        if times_us.any(|times_us| times_us.contains(&header.timestamp_us)) {
+            return match is_accepted(poll.height) {
+                true => Ok(()),
+                false => Err(StorageError::InvalidArgument(format!(
+                    "the verifiers state that a recovery has replaced the stored block at height {}, so the blocks up to \
+                     it stay hidden; move the data directory aside, and start the node with an empty one",
+                    poll.height
+                ))),
+            };
+        }
+        let has_quorum = |is_counted: fn(&Holdings) -> bool| {
+            let peers = guard.iter_holdings().filter(|(_, stated)| is_counted(stated)).map(|(peer, _)| peer);
+            committee.is_quorum(peers.chain([resources.replica.node]).map(|it| committee.get_stake(it)).sum())
+        };
+        let child_height = poll.height + 1;
+        // A holder of the child gives the backfill a proof.
+        let is_ruled_out = has_quorum(|stated| stated.lifetime_ms.is_some())
+            && guard.list_holders(&(child_height..=child_height)).is_empty()
+            && membership.epochs.check_certifying_keys(&header).is_ok();
+        let is_confirmed = (is_ruled_out || (is_accepted(child_height) && has_quorum(|_| true)))
             && poll.answers.values().flatten().all(|hash| *hash == poll.hash);
         if is_confirmed { resources.maintenance.apply_certified_hash(poll.height, poll.hash) } else { Ok(()) }
     }
+}
+
+/// One verifier suffices, because a single recovered one can complete a quorum. A false statement only keeps blocks
+/// hidden that no hash confirms.
+fn iter_stated_times(
+    committee: &Committee,
+    guard: &HistoryGuard,
+) -> impl Iterator<Item = RangeInclusive<u64>> {
+    let verifiers = guard.iter_holdings().filter(|(peer, _)| committee.is_verifier(*peer));
+    verifiers.flat_map(|(_, stated)| stated.replaced_times_us.iter().cloned())
+}
+
+/// Makes the knowledge of a recovery outlast wipes and changes of the members. A future time would let a faulty
+/// verifier affect the blocks that follow its removal.
+fn adopt_replaced_times(resources: &Resources, guard: &HistoryGuard) -> Result<(), StorageError> {
+    let (head, membership) = (resources.replica.chain.get_head(), resources.replica.get_membership());
+    let stated = iter_stated_times(membership.epochs.get_latest(), guard);
+    resources.maintenance.add_replaced_times(stated.filter(|times_us| *times_us.end() <= head.timestamp_us))
 }

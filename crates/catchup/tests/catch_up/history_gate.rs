@@ -199,6 +199,14 @@ fn copy_replaces_only_one_that_lasts_no_longer() {
 }
 
 #[test]
+fn expired_blocks_that_await_archiving_are_at_risk_once_the_majority_has_pruned_them() {
+    let archiving = (PERMANENT_LIFETIME_MS, 1, 60);
+    let assess = |observers: &[_]| list_shortages(0, &[&[(90, 41, 60); 6], observers].concat());
+    assert_eq!(assess(&[archiving]), [Shortage::SingleCopy]);
+    assert_eq!(assess(&[archiving, archiving]), []);
+}
+
+#[test]
 fn liar_and_pruning_minority_do_not_make_a_wiped_keeper_safe() {
     let (pruning, keeper) = ((90, 41, 60), (PERMANENT_LIFETIME_MS, 1, 0));
     for liar in [pruning, keeper, (PERMANENT_LIFETIME_MS, 1, 60), (90, 1, 60)] {

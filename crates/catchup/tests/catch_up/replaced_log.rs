@@ -3,9 +3,10 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use attestlog_catchup::{SyncReply, SyncRequest, answer_request};
+use attestlog_catchup::{HoldingStatement, Shortage, SyncReply, SyncRequest, answer_request};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_storage::CrashMode;
+use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::{Block, Certificate, Operation, TransferId};
 
@@ -164,6 +165,65 @@ fn old_blocks_are_confirmed_by_a_link_a_blocking_set_or_an_accepted_loss() {
         cluster.restart_node(0, CrashMode::DropUnsynced);
         assert_eq!(cluster.look_up_id(id).unwrap().receipts.len(), 1);
     }
+}
+
+/// Like `lose_heights` from height 1, and the peers' statements admit it.
+fn create_pruned_filter(cluster: &Cluster, last_height: u64) -> ReplyFilter {
+    let (committee, keys) = (cluster.keys.committee.clone(), cluster.keys.node_keys.clone());
+    let mut filter = lose_heights(1..=last_height);
+    Box::new(move |peer, request, reply| match (request, reply) {
+        (SyncRequest::Holdings { nonce }, SyncReply::Holdings(statement)) => {
+            let mut holdings = statement.holdings;
+            holdings.held_ranges = subtract_ranges(holdings.held_ranges, [1..=last_height]);
+            let statement = HoldingStatement::sign(&committee, &keys[usize::from(peer)], nonce, holdings);
+            Some(SyncReply::Holdings(Box::new(statement)))
+        }
+        (_, reply) => filter(peer, request, reply),
+    })
+}
+
+#[test]
+fn old_blocks_that_all_peers_have_pruned_are_confirmed_if_no_recovery_followed_them() {
+    let mut cluster = Cluster::new(8, 100);
+    let earlier_us = cluster.blocks[2].0.get_header().timestamp_us;
+    cluster.nodes[1].store.maintenance.add_replaced_times([earlier_us + 1..=earlier_us + 9]).unwrap();
+    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.sync_state();
+    cluster.run_until(|cluster| cluster.nodes[0].store.reader.read_block(1).is_ok());
+    assert_eq!(cluster.look_up_id(cluster.get_first_operation(6).id).unwrap().receipts.len(), 1);
+}
+
+#[test]
+fn peers_of_an_earlier_release_confirm_old_blocks_only_with_an_accepted_loss() {
+    let mut cluster = Cluster::new(8, 100);
+    (cluster.has_earlier_peers, cluster.filter) = (true, lose_heights(1..=50));
+    cluster.sync_state();
+    cluster.run_for(5 * SECOND_US);
+    assert_hides_old_blocks(&cluster, cluster.get_first_operation(6).id);
+    cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]);
+    cluster.run_until(|cluster| cluster.nodes[0].store.reader.read_block(1).is_ok());
+}
+
+#[test]
+fn accepted_loss_confirms_no_block_that_a_recovery_has_replaced() {
+    let (mut cluster, id) = create_forked_cluster(100);
+    let replaced_us = cluster.nodes[0].store.reader.get_final_header().timestamp_us;
+    cluster.nodes[1].store.maintenance.add_replaced_times([replaced_us..=replaced_us]).unwrap();
+    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.sync_state();
+    cluster.run_for(5 * SECOND_US);
+    let range = &cluster.catch_up.get_ranges_at_risk().unwrap()[0];
+    assert_eq!((range.heights.clone(), range.shortage), (1..=8, Shortage::UnconfirmedCopy));
+
+    // Verifier 0 has adopted the time, and needs the recovered verifier no longer.
+    let mut filter = create_pruned_filter(&cluster, 50);
+    cluster.filter = Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer != 1));
+    cluster.restart_node(0, CrashMode::DropUnsynced);
+    cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]);
+    cluster.run_for(5 * SECOND_US);
+    assert_hides_old_blocks(&cluster, id);
+    let problems = cluster.nodes[0].store.reader.list_maintenance_problems();
+    assert!(problems[0].contains("a recovery has replaced the stored block at height 8"), "{problems:?}");
 }
 
 #[test]

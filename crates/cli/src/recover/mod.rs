@@ -6,11 +6,12 @@ mod survey;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{create_recovery_records, is_unsigned_amnesiac};
-use attestlog_node::{create_storage_config, remove_contradicted_epochs};
+use attestlog_node::{create_storage_config, read_cluster_time_us, remove_contradicted_epochs};
 use attestlog_storage::{RealFileSystem, open_store};
 use attestlog_types::record::Record;
 use attestlog_types::{Role, get_view_epoch};
@@ -105,6 +106,11 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
         "{name} would vote again {plan}. Any confirmed block above that height would be replaced. {unreachable}. \
          Repeat this command with --accept-risk"
     );
+    // A node that missed the recovery can then tell its replaced blocks, even after all others have pruned those heights.
+    let cluster_time_us = read_cluster_time_us(&directory.get_node_directory(name)).unwrap_or(0);
+    let end_us = cluster_time_us.max(UNIX_EPOCH.elapsed()?.as_micros() as u64)
+        + 1000 * u64::from(membership.committee.max_clock_skew_ms);
+    store.maintenance.add_replaced_times([survey.find_kept_timestamp_us(lock.as_ref()) + 1..=end_us])?;
     let proofs = membership.epochs.get_proofs(store.reader.get_epochs().get_latest().epoch);
     let blocks = lock.iter().flat_map(|lock| &lock.blocks).cloned().map(Record::Block);
     let certificate = lock.as_ref().map(|lock| &lock.certificate);

@@ -291,6 +291,14 @@ impl<'a> Survey<'a> {
         }
     }
 
+    /// Returns the timestamp of the latest block that the log keeps if it continues from `lock`.
+    pub fn find_kept_timestamp_us(&self, lock: Option<&AdoptedLock>) -> u64 {
+        let heads =
+            self.reports.iter().filter(|(name, _)| self.is_block_supplier(name)).map(|(_, it)| &it.head);
+        let locked = lock.iter().flat_map(|lock| &lock.blocks).map(|block| block.get_header());
+        heads.chain(locked).map(|header| header.timestamp_us).max().unwrap_or(0)
+    }
+
     pub fn has_running_node(&self) -> bool {
         !self.running_nodes.is_empty()
     }

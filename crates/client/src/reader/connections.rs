@@ -61,6 +61,7 @@ impl Connections {
                 | Query::Reports
                 | Query::CommitHeight
                 | Query::Holdings
+                | Query::BasicHoldings
                 | Query::Traces { .. }
                 | Query::EpochProofs { .. }
         );

@@ -3,13 +3,14 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings};
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Committee, Header, NodeIndex};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::{Reader, make_mismatch_error};
-use crate::NodeError;
+use crate::{NodeError, ReadError};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL_PER_NODE: Duration = Duration::from_millis(100);
@@ -26,14 +27,35 @@ impl Reader {
         }
     }
 
+    /// Returns which blocks `node` says that it holds, **unverified**.
+    pub async fn read_holdings(&self, node: NodeIndex) -> Result<Holdings, ReadError> {
+        let result = timeout(self.timeout, self.query_holdings(node)).await;
+        result
+            .map_err(|_| ReadError::Timeout(self.timeout))?
+            .map_err(|error| self.make_node_error(node, error))
+    }
+
+    async fn query_holdings(&self, node: NodeIndex) -> Result<Holdings, NodeError> {
+        let connection = self.get_connection(node);
+        let Answer::Status(status) = connection.send_request(0, Query::Status).await?.answer else {
+            return Err(make_mismatch_error());
+        };
+        let is_basic = status.latest_protocol_version < HOLDINGS_VERSION;
+        let query = if is_basic { Query::BasicHoldings } else { Query::Holdings };
+        let holdings = match connection.send_request(0, query).await?.answer {
+            Answer::Holdings(holdings) => *holdings,
+            Answer::BasicHoldings(basic) => basic.0,
+            _ => return Err(make_mismatch_error()),
+        };
+        Some(holdings).filter(Holdings::is_well_formed).ok_or_else(make_mismatch_error)
+    }
+
     /// The header needs no proof: a node can disclaim only its own blocks with it.
     async fn poll_oldest_header(&self, node: NodeIndex) -> Result<(), NodeError> {
         let (connection, headers) = (self.get_connection(node), &self.get_cluster().oldest_headers);
-        let Answer::Holdings(holdings) = connection.send_request(0, Query::Holdings).await?.answer else {
-            return Err(make_mismatch_error());
-        };
+        let holdings = self.query_holdings(node).await?;
         let height = holdings.held_ranges.first().map_or(1, |range| *range.start());
-        if height <= 1 {
+        if height <= 1 || !holdings.unconfirmed_ranges.is_empty() {
             headers.lock().remove(&node);
         } else if headers.lock().get(&node).is_none_or(|header| header.height != height) {
             let reply = connection.send_request(0, Query::Finality(BlockSelector::Height(height))).await?;

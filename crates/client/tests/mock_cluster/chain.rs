@@ -258,6 +258,7 @@ impl Chain {
             | Query::Status
             | Query::Reports
             | Query::Holdings
+            | Query::BasicHoldings
             | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("not mocked".into()));
             }

@@ -3,10 +3,13 @@
 //! No hash link crosses the gap that a state sync leaves, and a restore may have replaced the blocks below it. The log
 //! hides them, as if it did not hold them, until the last one is confirmed.
 
-use attestlog_types::Hash;
+use std::ops::RangeInclusive;
+
+use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::{Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::Log;
+use super::{Log, LogState};
 use crate::container::{ContainerReader, ContainerWriter, Footer};
 use crate::error::Result;
 use crate::file_system::OpenMode;
@@ -96,10 +99,34 @@ impl Log {
     }
 }
 
+impl LogState {
+    /// Returns the stored heights that are hidden, except those whose loss is accepted.
+    pub fn list_unconfirmed_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let sealed = self.catalog.get_hidden_segments().iter().map(|segment| segment.range.get_heights());
+        let entries = self.chain.iter_final_from(|_| true).take_while(|it| self.is_hidden(it.header.height));
+        let unsealed = entries.filter(|it| it.source.is_some()).map(|it| it.header.height..=it.header.height);
+        subtract_ranges(sealed.chain(unsealed), self.policy.accepted_losses.iter().cloned())
+    }
+}
+
 impl LogReader {
     /// Returns the height and the hash of the highest stored block that is hidden until it is confirmed.
     pub fn get_unconfirmed_block(&self) -> Option<(u64, Hash)> {
         self.log.state.read().unconfirmed.blocks.last().map(|block| (block.height, block.hash))
+    }
+
+    /// Returns the header of [`Self::get_unconfirmed_block`], unless retention has removed it.
+    pub fn read_unconfirmed_header(&self) -> Result<Option<Header>> {
+        let state = self.log.state.read();
+        let Some(&UnconfirmedBlock { height, .. }) = state.unconfirmed.blocks.last() else { return Ok(None) };
+        let sealed = Some(state.chain.get_sealed()).filter(|entry| entry.header.height == height);
+        if let Some(entry) = state.chain.find_final(height).or(sealed) {
+            return Ok(Some(entry.header));
+        }
+        let segment = state.catalog.get_hidden_segments().last().copied();
+        drop(state);
+        let segment = segment.filter(|segment| segment.range.last_height == height);
+        segment.map(|segment| self.log.read_segment_header(segment, height)).transpose()
     }
 
     /// Returns the height at which a certified log contradicts this one, if that is known.

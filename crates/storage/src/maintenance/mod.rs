@@ -228,6 +228,12 @@ impl Maintenance {
         result.map(|()| pause)
     }
 
+    /// Archives nothing until the final height rises. A log that the cluster does not extend may be one that a restore
+    /// has replaced, and its blocks would make the archive useless for the current one.
+    pub fn delay_archiving(&self) {
+        self.tasks.lock().pruner.min_final_height = self.reader.get_final_height() + 1;
+    }
+
     /// Seals every synced final block now, without pacing.
     pub fn seal_all(&self) -> Result<()> {
         let tasks = &mut *self.tasks.lock();

@@ -25,6 +25,8 @@ const MAX_DRAINED_SEGMENTS: usize = 8;
 #[derive(Default)]
 pub(super) struct Pruner {
     pub archive: Option<ArchiveDirectory>,
+    /// See [`super::Maintenance::delay_archiving`].
+    pub min_final_height: u64,
     copy: Option<(Segment, SectionCursor)>,
     /// Heights that the backfill could not get from any peer, with the log's time at the first failure.
     unavailable_heights: BTreeMap<u64, u64>,
@@ -112,6 +114,10 @@ impl Pruner {
     /// Returns the segment to remove next. The one above a hole stays, because the backfill verifies by its hash.
     fn select_segment(&mut self, context: &Context) -> Result<Option<Segment>> {
         let Some(retention) = &context.config.retention else { return Ok(None) };
+        let is_delayed = self.archive.is_some() && context.reader.get_final_height() < self.min_final_height;
+        if is_delayed || context.reader.get_fork_height().is_some() {
+            return Ok(None);
+        }
         self.unavailable_heights.retain(|height, _| {
             *height > context.manifest.pruned_height && !context.log.state.read().holds_block(*height)
         });

@@ -3,6 +3,7 @@
 //! A mismatch with a block that this node finalized is a fork, and changes no block. An imported block that
 //! mismatches is set aside, and fetched again. Neither is deleted: it may be the only copy of acknowledged payments.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use attestlog_types::{Hash, Header};
@@ -55,6 +56,18 @@ impl Maintenance {
     /// States that the certified log has the block with `hash` at `height`. Fails if that proves a fork.
     pub fn apply_certified_hash(&self, height: u64, hash: Hash) -> Result<()> {
         self.tasks.lock().context.apply_certified_hash(height, hash)
+    }
+
+    /// Durably records that this log has no block with a timestamp in `times_us`, and that another log may have.
+    pub fn add_replaced_times(&self, times_us: impl IntoIterator<Item = RangeInclusive<u64>>) -> Result<()> {
+        let log = &self.reader.log;
+        let stored = log.state.read().replaced_times.clone();
+        let times = stored.join_times(times_us);
+        if times != stored {
+            times.write_file(&log.segment_directory, log.genesis.get_cluster_id())?;
+            log.state.write().replaced_times = times;
+        }
+        Ok(())
     }
 
     /// Makes a fork survive restarts.

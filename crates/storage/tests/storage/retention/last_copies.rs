@@ -117,6 +117,37 @@ fn archive_of_a_replaced_log_is_neither_stated_nor_extended() {
 }
 
 #[test]
+fn log_that_is_not_extended_or_has_a_fork_stays_out_of_the_archive() {
+    for has_fork in [false, true] {
+        let disk = create_pruning_disk(Some("/archive"));
+        let mut store = disk.open_store().unwrap();
+        store.maintenance.delay_archiving();
+        write_snapshot(&store, 150).unwrap();
+        run_maintenance(&store, 2_000).unwrap();
+        assert_eq!(list_archived_files(&disk).len(), 0);
+        grow_log(&mut store, 201..=201).unwrap();
+        if has_fork {
+            store.reader.record_fork(201);
+        }
+        run_maintenance(&store, 2_000).unwrap();
+        assert_eq!(list_archived_files(&disk).is_empty(), has_fork);
+    }
+}
+
+#[test]
+fn backup_keeps_the_replaced_times() {
+    let disk = Disk::new_sealed(20);
+    disk.open_store()
+        .unwrap()
+        .maintenance
+        .add_replaced_times((0..300).map(|it| 3 * it..=3 * it + 1))
+        .unwrap();
+    disk.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+    let times_us = disk.open_archive("/backup").unwrap().read_holdings().replaced_times_us;
+    assert_eq!((times_us.len(), &times_us[..2]), (256, &[0..=133, 135..=136][..]));
+}
+
+#[test]
 fn backfill_of_an_empty_archive_passes_through_the_data_directory() {
     let disk = create_pruning_disk(Some("/archive"));
     wipe_data_directory(&disk);
