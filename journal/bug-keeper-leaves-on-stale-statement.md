@@ -8,8 +8,9 @@
 none. The same let a node leave whose segments were unreadable or unconfirmed for the moment. A node of 0.2.0, which states no retention, counted as keeping nothing
 longer than the others, and an earlier accepted loss of a keeper with an archive counted as consent to its removal.
 
-**Fix.** A removal protects every height that the node is meant to hold. An unstated retention counts as the longest.
+**Fix.** A removal also protects the heights above the statement, and those that the node states as unreadable or unconfirmed. An unstated retention counts as the longest.
+Assuming instead that a node holds all that it should made a node whose archive began late irremovable (case `late_archive_prevents_removal`).
 
-**Cost.** A node of 0.2.0 with `retention` must be upgraded before its removal, unless others keep its blocks for ever. Heights that every node lacks need `accept-loss` first.
+**Cost.** A node of 0.2.0 with `retention` must be upgraded before its removal, unless others keep its blocks for ever.
 
 **Tests.** The case, and the unit tests in `crates/catchup/src/readiness.rs`.

@@ -69,10 +69,13 @@ impl Coverage {
         is_majority(committee, self.expired_stake)
     }
 
+    pub fn has_stored_copy(&self) -> bool {
+        self.copy_count + self.unconfirmed_count > 0
+    }
+
     /// Whether the heights were discarded on purpose by every node that has stated its holdings.
     pub fn is_discarded(&self, committee: &Committee) -> bool {
-        self.copy_count + self.unconfirmed_count == 0
-            && self.expired_replacement_stake > committee.get_total_stake() / 3
+        !self.has_stored_copy() && self.expired_replacement_stake > committee.get_total_stake() / 3
     }
 
     /// Whether the heights outlast the next wipe without the subject's copy. No minority of the stake can make it

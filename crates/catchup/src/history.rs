@@ -68,10 +68,9 @@ pub(crate) struct HistoryDownload {
 impl HistoryDownload {
     pub fn new(mut plan: HistoryPlan, reader: &LogReader) -> Result<Self, StorageError> {
         let next_height = *plan.heights.end();
-        let next_hash = match (&plan.certificate, reader.read_header(next_height)) {
-            (Some(certificate), _) => certificate.vote.block_hash,
-            (None, Ok(header)) => header.compute_hash(),
-            (None, Err(_)) => reader.read_header(next_height + 1)?.parent_hash,
+        let next_hash = match &plan.certificate {
+            Some(certificate) => certificate.vote.block_hash,
+            None => reader.read_block_hash(next_height)?,
         };
         Ok(Self {
             next_height,

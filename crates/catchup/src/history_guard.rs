@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use attestlog_replica::Replica;
-use attestlog_types::holdings::{Holdings, has_overlap};
+use attestlog_types::holdings::{Holdings, has_overlap, subtract_ranges};
 use attestlog_types::{Committee, NodeIndex, Role};
 use borsh::BorshSerialize;
 
@@ -36,6 +36,8 @@ pub(crate) struct HistoryGuard {
     /// `None` while unknown.
     ranges_at_risk: Option<Vec<RangeAtRisk>>,
     is_backfill_urgent: bool,
+    /// The lacked heights that every member has stated to lack too.
+    unobtainable_ranges: Vec<RangeInclusive<u64>>,
     /// The statements of the last assessment, once every peer has had time to answer.
     survey: Option<Arc<HoldingsSurvey>>,
 }
@@ -50,6 +52,7 @@ impl HistoryGuard {
             next_assessment_us: 0,
             ranges_at_risk: None,
             is_backfill_urgent: false,
+            unobtainable_ranges: Vec::new(),
             survey: None,
         }
     }
@@ -144,6 +147,13 @@ impl HistoryGuard {
         let subject = Subject::from_own_node(Some(node), &holdings);
         let mut lacked = compute_coverage(committee, &holdings, subject, own.durable_height);
         lacked.retain(|(heights, _)| has_overlap(&lacked_ranges, heights));
+
+        // A peer that falls silent gains no blocks by that, so an earlier conclusion lasts until a copy appears.
+        let (lost, stored): (Vec<_>, Vec<_>) = lacked.iter().partition(|(_, it)| !it.has_stored_copy());
+        let lost = lost.into_iter().filter(|_| has_all_statements).map(|(heights, _)| heights.clone());
+        let stored = stored.into_iter().map(|(heights, _)| heights.clone());
+        self.unobtainable_ranges = subtract_ranges(self.unobtainable_ranges.drain(..).chain(lost), stored);
+        replica.chain.get_reader().set_unobtainable_ranges(self.unobtainable_ranges.clone());
 
         // A wipe erases the pruned height. After `retention` was raised, no held block has expired to restore it.
         if let Some(gap) = lacked_ranges.first().filter(|gap| *gap.start() == own.expired_height + 1)

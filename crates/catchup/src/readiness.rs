@@ -90,12 +90,15 @@ impl HoldingsSurvey {
     }
 }
 
-/// Returns the heights up to `last_height` that a node holds or is meant to. Its statement omits the blocks that followed
-/// it, and those that are damaged, unreadable or unconfirmed for now.
+/// Returns the heights up to `last_height` that leave with a node: also those that followed its statement, and those
+/// that it cannot read or confirm for now.
 fn list_kept_ranges(stated: &Holdings, lifetime_ms: u64, last_height: u64) -> Vec<RangeInclusive<u64>> {
-    let first_height = if lifetime_ms == PERMANENT_LIFETIME_MS { 1 } else { stated.expired_height + 1 };
-    let stored = stated.held_ranges.iter().chain(&stated.archived_ranges).cloned();
-    subtract_ranges([first_height..=last_height], subtract_ranges(stated.accepted_losses.clone(), stored))
+    let later = [stated.durable_height + 1..=last_height];
+    let stored =
+        [&stated.held_ranges[..], &stated.unconfirmed_ranges, &stated.unreadable_ranges, &later].concat();
+    let expired = (lifetime_ms < PERMANENT_LIFETIME_MS).then_some(0..=stated.expired_height);
+    let kept = subtract_ranges(stored, expired).into_iter().chain(stated.archived_ranges.clone());
+    subtract_ranges(kept, [0..=0, last_height + 1..=u64::MAX])
 }
 
 fn describe_dependency(name: &str, advice: &str, heights: RangeInclusive<u64>) -> String {
@@ -224,13 +227,22 @@ mod tests {
     #[test]
     fn last_keeper_does_not_leave_on_a_statement_that_omits_its_blocks() {
         let before_first_block = Holdings::default();
-        let unreadable = hold_from(61, None);
+        let unreadable = Holdings { unreadable_ranges: vec![1..=60], ..hold_from(61, None) };
+        let unconfirmed = Holdings { unconfirmed_ranges: vec![1..=60], ..hold_from(61, None) };
         let earlier_release = Holdings { lifetime_ms: None, ..hold_from(1, Some(0)) };
-        for keeper in [before_first_block, unreadable, earlier_release] {
+        for keeper in [before_first_block, unreadable, unconfirmed, earlier_release] {
             // The other observer lacks the oldest blocks.
             let edits = [(5, Some(keeper)), (6, Some(hold_from(61, None)))];
             assert!(check_change(&[5], 0, &edits).unwrap_err().starts_with("heights 1 to 60 "));
         }
+    }
+
+    /// Known limit: no statement can prove what a disk holds, and the liar could equally delete a real copy afterwards.
+    #[test]
+    #[should_panic(expected = "the last keepers leave")]
+    fn false_claim_of_an_archive_does_not_let_the_last_keepers_leave() {
+        let liar = Holdings { archived_ranges: vec![1..=40], lifetime_ms: None, ..hold_from(41, Some(60)) };
+        assert!(check_change(&LEAVING, 0, &[(0, Some(liar))]).is_err(), "the last keepers leave");
     }
 
     #[test]

@@ -98,9 +98,10 @@ impl StatementPoll {
             // Each peer's nonce is a one-way function of `self.nonce`, so that no peer can derive a later one.
             let request = (NONCE_DOMAIN.hash_value(&(self.nonce, to)).0, now_us + self.get_validity_us());
             let (nonce, _) = *self.open_requests.entry(to).or_insert(request);
+            let is_basic = self.statements.get(&to).is_some_and(|(stated, _)| stated.lifetime_ms.is_none());
             outputs.push(Output::Request { to, request: SyncRequest::Holdings { nonce } });
-            // It comes second, so a peer that answers both closes the request with the whole statement.
-            if !self.upgraded_peers.contains(&to) {
+            // A peer of an earlier release is silent so far. One that answers both closes the request with the first.
+            if is_basic || (nonce != request.0 && !self.upgraded_peers.contains(&to)) {
                 outputs.push(Output::Request { to, request: SyncRequest::BasicHoldings { nonce } });
             }
         }

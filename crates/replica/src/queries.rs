@@ -7,6 +7,7 @@ use attestlog_storage::StorageError;
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
 use attestlog_types::epoch::EpochConfirmation;
 use attestlog_types::header_confirmation::HeaderConfirmation;
+use attestlog_types::holdings::has_overlap;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
 use attestlog_types::{Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
@@ -294,10 +295,15 @@ impl Replica {
             {
                 QueryError::Unavailable(format!("the stored block at height {height} is not confirmed yet"))
             }
+            StorageError::NotHeld { height }
+                if has_overlap(&self.chain.get_reader().list_awaited_ranges(), &(height..=height)) =>
+            {
+                QueryError::Unavailable(format!("height {height} is not backfilled yet"))
+            }
             // A node whose retention was removed looks for the pruned blocks, although no peer may have them.
-            StorageError::NotHeld { height } => QueryError::Pruned(format!(
-                "height {height} is missing: an earlier retention has pruned it, or it is not backfilled yet"
-            )),
+            StorageError::NotHeld { height } => {
+                QueryError::Pruned(format!("height {height} is missing, and no peer stores it"))
+            }
             error => QueryError::Unavailable(error.to_string()),
         }
     }

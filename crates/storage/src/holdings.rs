@@ -3,11 +3,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use attestlog_types::Certificate;
 use attestlog_types::holdings::{
     Holdings, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, has_overlap, subtract_ranges,
 };
 use attestlog_types::record::DiskCondition;
+use attestlog_types::{Certificate, Hash, Header};
 use bytes::Bytes;
 
 use crate::catalog::HeldRange;
@@ -27,6 +27,12 @@ pub(crate) struct HistoryPolicy {
     pub accepted_losses: Vec<RangeInclusive<u64>>,
     /// See [`LogReader::record_discarded_height`].
     pub discarded_height: Option<u64>,
+    /// See [`LogReader::set_unobtainable_ranges`].
+    unobtainable_ranges: Vec<RangeInclusive<u64>>,
+    /// The heights of the segments that were renamed after a read error.
+    pub quarantined_ranges: Vec<RangeInclusive<u64>>,
+    /// Every height that the archive has had a file for.
+    pub listed_archive_ranges: Vec<RangeInclusive<u64>>,
 }
 
 impl HistoryPolicy {
@@ -93,10 +99,10 @@ fn limit_ranges(mut ranges: Vec<RangeInclusive<u64>>) -> Vec<RangeInclusive<u64>
 impl LogReader {
     /// With retention, this reads the headers of one frame.
     pub fn read_holdings(&self) -> Holdings {
-        let damaged_ranges = self.list_damaged_ranges();
+        let (damaged_ranges, awaited_ranges) = (self.list_damaged_ranges(), self.list_awaited_ranges());
         let state = self.log.state.read();
         let (ranges, expiry_us) = (state.compute_ranges(), state.compute_expiry_us());
-        let excluded = damaged_ranges.into_iter().chain([state.durable_height + 1..=u64::MAX]);
+        let excluded = damaged_ranges.iter().cloned().chain([state.durable_height + 1..=u64::MAX]);
         let mut holdings = Holdings {
             durable_height: state.durable_height,
             final_timestamp_us: state.chain.get_tip().header.timestamp_us,
@@ -109,8 +115,15 @@ impl LogReader {
             expired_height: state.pruned_height,
             lifetime_ms: Some(state.policy.get_lifetime_ms()),
             unconfirmed_ranges: limit_ranges(state.list_unconfirmed_ranges()),
+            unreadable_ranges: Vec::new(),
+            awaited_ranges: limit_ranges(awaited_ranges),
             replaced_times_us: state.replaced_times.0.clone(),
         };
+        let policy = &state.policy;
+        let file_ranges = [&damaged_ranges, &policy.quarantined_ranges, &policy.listed_archive_ranges];
+        let settled = [&holdings.held_ranges, &holdings.archived_ranges, &policy.accepted_losses];
+        let flatten = |lists: [&Vec<_>; 3]| lists.into_iter().flatten().cloned().collect::<Vec<_>>();
+        holdings.unreadable_ranges = limit_ranges(subtract_ranges(flatten(file_ranges), flatten(settled)));
         if state.fork_height.is_some() {
             (holdings.held_ranges, holdings.archived_ranges) = Default::default();
             (holdings.unconfirmed_ranges, holdings.replaced_times_us) = Default::default();
@@ -170,6 +183,33 @@ impl LogReader {
         };
         let range = self.get_ranges().into_iter().rfind(|range| range.first_height < later_height);
         Ok(range.map_or(0, |range| range.last_height.min(later_height - 1)))
+    }
+
+    /// Replaces the heights that no member stores, by their own statements.
+    pub fn set_unobtainable_ranges(&self, ranges: Vec<RangeInclusive<u64>>) {
+        self.log.state.write().policy.unobtainable_ranges = ranges;
+    }
+
+    /// Returns the missing heights that may still become readable, so that their absence is no final answer.
+    pub fn list_awaited_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let (missing_ranges, state) = (self.list_missing_ranges(), self.log.state.read());
+        let stored =
+            state.list_unconfirmed_ranges().into_iter().chain(state.policy.quarantined_ranges.clone());
+        let lost = subtract_ranges(state.policy.unobtainable_ranges.clone(), stored);
+        subtract_ranges(missing_ranges, lost.into_iter().chain(state.list_abandoned_ranges()))
+    }
+
+    /// Returns the hash of the final block at `height` from its header, or from its child in the log or the archive.
+    pub fn read_block_hash(&self, height: u64) -> crate::Result<Hash> {
+        let child_height = height.saturating_add(1);
+        let read_archived_child = |error| {
+            let (block, _) = self.iter_archived_blocks(child_height).next().ok_or(error)?;
+            Header::decode(&mut &block[..]).map_err(|_| StorageError::NotHeld { height: child_height })
+        };
+        let read_child = || self.read_header(child_height).or_else(read_archived_child);
+        self.read_header(height)
+            .map(|header| header.compute_hash())
+            .or_else(|_| Ok(read_child()?.parent_hash))
     }
 
     /// Counts the final blocks that are missing or damaged, except those of `is_permanent_absence`.

@@ -32,6 +32,10 @@ pub struct Holdings {
     pub lifetime_ms: Option<u64>,
     /// The heights that the node stores below a gap, and hides until they are confirmed.
     pub unconfirmed_ranges: Vec<RangeInclusive<u64>>,
+    /// The heights whose files in the log or the archive are damaged, missing or unverified, which may pass.
+    pub unreadable_ranges: Vec<RangeInclusive<u64>>,
+    /// The heights that the node lacks, and expects to get by a backfill or a repair.
+    pub awaited_ranges: Vec<RangeInclusive<u64>>,
     /// The timestamps, in microseconds, of the blocks that an `attestlog recover` may have replaced.
     pub replaced_times_us: Vec<RangeInclusive<u64>>,
 }
@@ -97,7 +101,8 @@ impl Holdings {
             && self.lifetime_ms <= Some(PERMANENT_LIFETIME_MS)
             && [&self.held_ranges, &self.archived_ranges, &self.accepted_losses]
                 .into_iter()
-                .chain([&self.unconfirmed_ranges, &self.replaced_times_us])
+                .chain([&self.unconfirmed_ranges, &self.unreadable_ranges, &self.awaited_ranges])
+                .chain([&self.replaced_times_us])
                 .all(is_list_well_formed)
     }
 

@@ -55,7 +55,7 @@ impl Reader {
         let (connection, headers) = (self.get_connection(node), &self.get_cluster().oldest_headers);
         let holdings = self.query_holdings(node).await?;
         let height = holdings.held_ranges.first().map_or(1, |range| *range.start());
-        if height <= 1 || !holdings.unconfirmed_ranges.is_empty() {
+        if height <= 1 || holdings.awaited_ranges.first().is_some_and(|range| *range.start() < height) {
             headers.lock().remove(&node);
         } else if headers.lock().get(&node).is_none_or(|header| header.height != height) {
             let reply = connection.send_request(0, Query::Finality(BlockSelector::Height(height))).await?;

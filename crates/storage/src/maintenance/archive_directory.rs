@@ -7,15 +7,19 @@ use std::time::Duration;
 
 use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::{Certificate, Hash, Header};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::{Context, DAMAGE_PAUSE, compute_delay, compute_listing_interval};
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, coalesce_ranges, list_segments};
+use crate::container::{ContainerReader, ContainerWriter, Footer};
 use crate::epochs::{read_epochs, write_proof};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
 use crate::segment::{FrameHeaders, SectionCursor, SegmentFile};
+
+const RECORD_NAME: &str = "archive-record";
 
 /// The readable segment files of an archive, in ascending order.
 #[derive(Clone)]
@@ -51,12 +55,38 @@ impl ArchiveSegments {
     }
 }
 
+/// What the node has seen of its archive. It is stored in the data directory, so that a restart hides no loss.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct ArchiveRecord {
+    path: String,
+    listed_heights: Vec<RangeInclusive<u64>>,
+    failures: BTreeMap<(u64, u64), String>,
+}
+
+impl Footer for ArchiveRecord {
+    const MAGIC: [u8; 8] = *b"ATLGARCH";
+}
+
+impl ArchiveRecord {
+    /// Another `path` is a new archive.
+    fn load_record(context: &Context, path: String) -> Self {
+        let (directory, cluster_id) = (&context.log.segment_directory, context.log.genesis.get_cluster_id());
+        let stored = ContainerReader::open::<Self>(directory, RECORD_NAME, OpenMode::Read, cluster_id);
+        stored
+            .ok()
+            .map(|(_, record)| record)
+            .filter(|it| it.path == path)
+            .unwrap_or(Self { path, ..Self::default() })
+    }
+}
+
 pub(super) struct ArchiveDirectory {
     pub directory: Directory,
     pub segments: ArchiveSegments,
     /// The manifest's height. It never passes a hole that a backfill may still fill.
     sealed_height: u64,
-    /// Every height whose file was listed since the start.
+    stored_record: ArchiveRecord,
+    /// Every height whose file was ever listed.
     listed_heights: Vec<RangeInclusive<u64>>,
     /// By first and last height, why the latest scrub of a segment failed.
     failures: BTreeMap<(u64, u64), String>,
@@ -89,12 +119,14 @@ impl ArchiveDirectory {
             result => result.ok().flatten().and_then(|manifest| manifest.sealed),
         };
         let sealed_height = sealed.map_or(0, |sealed| sealed.header.height);
+        let stored_record = ArchiveRecord::load_record(context, path.to_string_lossy().into());
         let mut archive = Self {
             directory,
             segments,
             sealed_height,
-            listed_heights: Vec::new(),
-            failures: BTreeMap::new(),
+            listed_heights: stored_record.listed_heights.clone(),
+            failures: stored_record.failures.clone(),
+            stored_record,
             // A node that restarts more often than a pass takes would otherwise never reach the later segments.
             scrubbed_height: context.config.seed[1] % (sealed_height + 1),
             scrubbed_segment: None,
@@ -122,9 +154,8 @@ impl ArchiveDirectory {
 
     /// Renews the node's claims from a listing, and returns the delay until the next one.
     pub fn check_files(&mut self, context: &Context) -> Duration {
-        let result = self.list_files().and(self.compare_with_log(context));
-        let present = self.segments.ranges.iter().chain(&self.unreadable_ranges).map(HeldRange::get_heights);
-        let lost_heights = subtract_ranges(self.listed_heights.clone(), present);
+        let result = self.list_files().and(self.compare_with_log(context)).and(self.store_record(context));
+        let lost_heights = self.list_lost_heights(context);
         let loss = (!lost_heights.is_empty()).then(|| {
             format!(
                 "the files of {} have disappeared from {}",
@@ -136,6 +167,24 @@ impl ArchiveDirectory {
             result.err().map(|error| error.to_string()).or(loss).or(self.failures.values().next().cloned());
         context.reader.set_maintenance_problem("verifying the archive", cause);
         compute_listing_interval(self.segments.ranges.len())
+    }
+
+    /// Returns the heights whose files have disappeared, unless their loss is accepted.
+    pub fn list_lost_heights(&self, context: &Context) -> Vec<RangeInclusive<u64>> {
+        let present = self.segments.ranges.iter().chain(&self.unreadable_ranges).map(HeldRange::get_heights);
+        let accepted_losses = context.log.state.read().policy.accepted_losses.clone();
+        subtract_ranges(self.listed_heights.clone(), present.chain(accepted_losses))
+    }
+
+    fn store_record(&mut self, context: &Context) -> Result<()> {
+        let (listed_heights, failures) = (self.listed_heights.clone(), self.failures.clone());
+        let record = ArchiveRecord { path: self.stored_record.path.clone(), listed_heights, failures };
+        if record != self.stored_record {
+            let (directory, cluster_id) = (&context.log.segment_directory, self.segments.cluster_id);
+            ContainerWriter::create(directory, RECORD_NAME, cluster_id)?.commit(RECORD_NAME, &record)?;
+            self.stored_record = record;
+        }
+        Ok(())
     }
 
     fn list_files(&mut self) -> Result<()> {
@@ -171,7 +220,9 @@ impl ArchiveDirectory {
     pub fn compare_with_log(&self, context: &Context) -> Result<()> {
         let result = self.list_confirmed_runs(context);
         let confirmed = result.as_ref().cloned().unwrap_or_default();
-        context.log.state.write().policy.set_archive(self.segments.clone(), confirmed);
+        let policy = &mut context.log.state.write().policy;
+        policy.set_archive(self.segments.clone(), confirmed);
+        policy.listed_archive_ranges.clone_from(&self.listed_heights);
         result.map(drop)
     }
 

@@ -41,9 +41,7 @@ pub(super) fn verify_history(
     let certificates = find_certificates(blocks, certificates);
     verify_links(reader, blocks, &certificates).map_err(|error| create_error(error.to_string()))?;
     let (height, is_certified) = (last.get_header().height, certificates.last().is_some_and(Option::is_some));
-    let logged_hash = (reader.read_header(height).map(|header| header.compute_hash()))
-        .or_else(|_| reader.read_header(height.saturating_add(1)).map(|child| child.parent_hash));
-    match logged_hash {
+    match reader.read_block_hash(height) {
         Ok(hash) if hash == last.get_header().compute_hash() => Ok(()),
         // A replaced log has valid certificates too.
         Ok(hash) if height <= reader.get_final_height() => {

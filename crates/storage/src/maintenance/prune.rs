@@ -45,6 +45,12 @@ impl Pruner {
             context.manifest.pruned_height = complete_height;
             context.log.state.write().pruned_height = complete_height;
         }
+        // The backfill refills what the archive has lost.
+        if let Some(lost) = archive.as_ref().and_then(|it| it.list_lost_heights(context).first().cloned()) {
+            context.manifest.pruned_height = context.manifest.pruned_height.min(lost.start() - 1);
+            let mut state = context.log.state.write();
+            state.pruned_height = state.pruned_height.min(context.manifest.pruned_height);
+        }
         Ok(Self { archive, ..Self::default() })
     }
 

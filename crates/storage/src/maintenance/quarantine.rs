@@ -77,6 +77,8 @@ impl QuarantineReader {
             self.remaining_ranges =
                 ranges.filter(|range| has_overlap(&missing_ranges, &range.get_heights())).collect();
         }
+        context.log.state.write().policy.quarantined_ranges =
+            self.remaining_ranges.iter().map(HeldRange::get_heights).collect();
         let failure = self.failure.take().filter(|_| !self.remaining_ranges.is_empty());
         let delay = if failure.is_some() { 2 * self.retry_delay } else { Duration::ZERO };
         self.retry_delay = delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);

@@ -32,6 +32,7 @@ fn read_outage_removes_no_snapshot_and_no_block() {
         disk.file_system.set_read_failure(true);
         (0..2_000).for_each(|_| drop(store.maintenance.run_step()));
         assert_eq!(store.reader.read_holdings().held_ranges, []);
+        assert_eq!(store.reader.read_holdings().unreadable_ranges, [1..=200]);
         assert!(!store.snapshots.has_readable_snapshot(0).unwrap());
         assert!(join_problems(&store).contains(".snapshot") && join_problems(&store).contains(".damaged"));
         disk.file_system.set_read_failure(false);
@@ -73,6 +74,31 @@ fn deleted_or_damaged_archive_file_is_reported_and_not_stated_until_it_returns()
         run_maintenance(&store, 2_000).unwrap();
         assert_eq!(store.reader.read_holdings().archived_ranges, [1..=store.reader.get_pruned_height()]);
         assert_eq!(join_problems(&store), "");
+    }
+}
+
+#[test]
+fn archive_file_that_is_lost_before_a_restart_is_reported_and_refilled() {
+    for index in [0, 1] {
+        let (disk, store) = create_archiving_store();
+        let pruned_height = store.reader.get_pruned_height();
+        disk.file_system.remove_file(&list_archived_files(&disk)[index]).unwrap();
+        drop(store);
+        let store = disk.open_store().unwrap();
+        run_maintenance(&store, 100).unwrap();
+        assert!(join_problems(&store).contains("have disappeared"), "{}", join_problems(&store));
+        let lost_ranges = store.reader.list_missing_ranges();
+        assert_eq!((lost_ranges.len(), &lost_ranges), (1, &store.reader.read_holdings().unreadable_ranges));
+        let blocks: Vec<_> = lost_ranges[0].clone().map(|height| get_block(height).as_ref().into()).collect();
+        let certificate = CLUSTER.certify_header(&get_header(*lost_ranges[0].end()));
+        assert_eq!(
+            store.reader.read_block_hash(certificate.vote.height).unwrap(),
+            certificate.vote.block_hash
+        );
+        store.maintenance.import_history(&blocks, &[], None).unwrap();
+        run_maintenance(&store, 2_000).unwrap();
+        assert_eq!(store.reader.read_holdings().archived_ranges, [1..=pruned_height]);
+        assert_eq!((join_problems(&store), store.reader.get_pruned_height()), (String::new(), pruned_height));
     }
 }
 
