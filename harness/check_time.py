@@ -65,16 +65,31 @@ class ReadOrder:
             heapq.heappush(in_progress, (answer.end_us, answer))
 
 
+def compute_unexcused_us(start_us: int, end_us: int, outages: list[Interval]) -> int:
+    """Returns the duration, or the longer of its parts before and after the outages that it overlaps."""
+    overlapping = [outage for outage in outages if outage[0] < end_us and outage[1] > start_us]
+    if not overlapping:
+        return end_us - start_us
+    return max(min(overlapping)[0] - start_us, end_us - max(end for _, end in overlapping))
+
+
+def check_delays(requests: list[Interval], outages: list[Interval], max_delay_us: int, report: Report) -> None:
+    """Receipts can arrive without a gap while one request starves."""
+    longest_us = 0
+    for start_us, end_us in requests:
+        delay_us = compute_unexcused_us(start_us, end_us, outages)
+        longest_us = max(longest_us, delay_us)
+        report.expect_true("request_delay", delay_us <= max_delay_us, delay_us, "us for a request from", start_us)
+    report.figures["longest_delay_ms"] = longest_us // 1000
+
+
 def check_gaps(times_us: list[int], load: Interval, outages: list[Interval], max_gap_us: int, report: Report) -> None:
-    """Every pause in receipts during `load` is a gap. An outage excuses the part of a gap before the outage's end."""
+    """Every pause in receipts during `load` is a gap."""
     boundaries = sorted([*load, *times_us])
     longest_us = longest_overall_us = 0
     for start_us, end_us in pairwise(boundaries):
-        gap_us = end_us - start_us
-        longest_overall_us = max(longest_overall_us, gap_us)
-        overlapping = [outage for outage in outages if outage[0] < end_us and outage[1] > start_us]
-        if overlapping:
-            gap_us = max(min(overlapping)[0] - start_us, end_us - max(end for _, end in overlapping))
+        longest_overall_us = max(longest_overall_us, end_us - start_us)
+        gap_us = compute_unexcused_us(start_us, end_us, outages)
         longest_us = max(longest_us, gap_us)
         report.expect_true("receipt_gap", gap_us <= max_gap_us, gap_us, "us without a receipt, from", start_us)
     report.figures |= {"longest_gap_ms": longest_us // 1000, "longest_gap_with_outages_ms": longest_overall_us // 1000}

@@ -11,7 +11,7 @@ from harness.check_invariants import check_invariants
 from harness.check_ledger import check_ids, check_ledger, check_state_root
 from harness.check_log import LogChecker
 from harness.check_operations import check_operations
-from harness.check_time import Interval, ReadOrder, check_gaps, check_resources
+from harness.check_time import Interval, ReadOrder, check_delays, check_gaps, check_resources
 from harness.claims import Claims
 from harness.model import load_genesis
 from harness.receipts import summarize_receipts
@@ -43,10 +43,10 @@ def check_record(record: Record, options: CheckOptions) -> Report:
         chain.check_final_state(genesis, record.read_json("final"), report)
 
         claims = Claims(chain, report)
-        check_events(record, claims, report)
+        fresh_reads = check_events(record, claims, report)
         for summary in summaries:
             claims.add_receipts(summary)
-        check_liveness(record, claims, options, report)
+        check_liveness(record, claims, fresh_reads, options, report)
         check_resources(read_events(record.resources_path), report)
         first_position = math.inf if options.has_other_clients else record.read_json("schedule")["first_position"]
         LogChecker(claims, report, first_position).check_log(chain, record.read_entries())
@@ -60,7 +60,8 @@ def check_record(record: Record, options: CheckOptions) -> Report:
     return report
 
 
-def check_events(record: Record, claims: Claims, report: Report) -> None:
+def check_events(record: Record, claims: Claims, report: Report) -> list[Interval]:
+    """Returns when each default read of a gateway started and ended."""
     read_order = ReadOrder()
     for event in read_events(record.events_path):
         if event["type"] == "error":
@@ -75,15 +76,21 @@ def check_events(record: Record, claims: Claims, report: Report) -> None:
             claims.add_submission(event)
     read_order.check_order(report)
     claims.check_differing_groups()
+    return [(answer.start_us, answer.end_us) for answer in read_order.answers if answer.is_fresh]
 
 
-def check_liveness(record: Record, claims: Claims, options: CheckOptions, report: Report) -> None:
+def check_liveness(
+    record: Record, claims: Claims, fresh_reads: list[Interval], options: CheckOptions, report: Report
+) -> None:
     bench, faults = record.read_json("bench"), list(read_events(record.faults_path))
     start_us = bench["start_unix_us"]
     load = (start_us, start_us + record.read_json("schedule")["duration_us"])
     outages = options.outages + [(fault["start_us"], fault["end_us"]) for fault in faults if fault["type"] == "outage"]
     times_us = [start_us + time_ms * 1000 for time_ms in claims.receipt_times_ms]
-    check_gaps(times_us, load, outages, int(options.max_gap_seconds * 1_000_000), report)
+    max_gap_us = int(options.max_gap_seconds * 1_000_000)
+    check_gaps(times_us, load, outages, max_gap_us, report)
+    transfers = [(start_us + sent_ms * 1000, start_us + end_ms * 1000) for sent_ms, end_ms in claims.request_times_ms]
+    check_delays(transfers + fresh_reads, outages, max_gap_us, report)
     report.expect_equal("resolved", claims.status_counts["pending"], 0, "the count of transfers without an answer")
     for fault in faults:
         if fault["type"] == "halt":

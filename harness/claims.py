@@ -47,6 +47,8 @@ class Claims:
         # The ids in requests to `/v1/operations`, which `check_operations` covers.
         self.operation_ids: set[str] = set()
         self.receipt_times_ms: set[int] = set()
+        # The start and the end of the slowest transfers of `bench`, in milliseconds since its start.
+        self.request_times_ms: list[tuple[int, int]] = []
         self.status_counts: Counter[str] = Counter()
 
     def add_receipts(self, summary: ReceiptSummary) -> None:
@@ -62,6 +64,7 @@ class Claims:
             result = {"id": row.id, "status": row.status, "position": row.position, "height": row.height}
             self.add_result("bench", transfer | {"linked": row.linked == "1"}, result)
         self.receipt_times_ms |= summary.times_ms
+        self.request_times_ms += summary.finish_times_ms.items()
         self.status_counts.update(summary.status_counts)
 
     def add_submission(self, event: Json) -> None:

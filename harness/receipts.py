@@ -18,6 +18,8 @@ class ReceiptSummary:
     hashes: "array[int]" = field(default_factory=lambda: array("Q"))
     other_rows: list[Submission] = field(default_factory=list)
     times_ms: set[int] = field(default_factory=set)
+    # By the millisecond in which transfers were sent: that of their last answer.
+    finish_times_ms: dict[int, int] = field(default_factory=dict)
     status_counts: Counter[str] = field(default_factory=Counter)
 
 
@@ -29,8 +31,11 @@ def hash_receipt(*fields: str) -> int:
 def summarize_receipts(record: Record, rows: range) -> ReceiptSummary:
     summary = ReceiptSummary()
     for row in record.read_submissions(rows):
-        debit, credit, amount, linked, transfer_id, finished_us, status, reason, position, height = row
+        debit, credit, amount, linked, transfer_id, sent_us, finished_us, status, reason, position, height = row
         summary.status_counts[status] += 1
+        if finished_us:
+            sent_ms = int(sent_us) // 1000
+            summary.finish_times_ms[sent_ms] = max(summary.finish_times_ms.get(sent_ms, 0), int(finished_us) // 1000)
         if status in OUTCOMES:
             summary.times_ms.add(int(finished_us) // 1000)
             summary.positions.append(int(position))

@@ -35,6 +35,7 @@ class Submission(NamedTuple):
     amount: str
     linked: str
     id: str
+    sent_us: str
     finished_us: str
     status: str
     reason: str
@@ -148,7 +149,7 @@ class Record:
                     if history_index >= rows.start:
                         early_lines[history_index] = history_line
                 fields = early_lines.pop(row_index).rstrip("\n").split(",")
-                yield Submission._make([*line.split(",")[2:6], fields[1], *fields[3:]])
+                yield Submission._make([*line.split(",")[2:6], *fields[1:]])
 
     def read_entries(self) -> Iterator[Entry]:
         with open_table(self.log_path) as file:

@@ -339,6 +339,15 @@ def delay_a_receipt(record):
     edit_rows(record.history_path, edit)
 
 
+@breaks_check("request_delay")
+def send_a_transfer_long_before_its_receipt(record):
+    def edit(rows):
+        row = find_item(rows, status="committed")
+        row["sent_us"] = str(int(row["finished_us"]) - 5_100_000)
+
+    edit_rows(record.history_path, edit)
+
+
 @breaks_check("no_quorum")
 def certify_during_a_halt(record):
     start_us = record.read_json("schedule")["start_us"]
