@@ -27,4 +27,5 @@ lies or runs an earlier release, can still stop the cluster with a replaced cert
 hears the returning node before any other peer has.
 
 **Tests.** The cases `cluster_syncs_onto_replaced_log`, `replaced_certificate_stops_cluster`, `observer_ahead_serves_replaced_log`,
-`resumed_node_stops_restored_cluster`, `pruned_cluster_adopts_replaced_certificate` and `wiped_node_relays_replaced_certificate`.
+`resumed_node_stops_restored_cluster` and `pruned_cluster_adopts_replaced_certificate`. The wiped peer's script passed 5 of 5 runs already at c7a175d,
+before a forked node fell silent, so it is no test of that.
