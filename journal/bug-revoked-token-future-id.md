@@ -7,6 +7,6 @@
 **Cause.** The token was last checked when the body had arrived, and operations can wait unsigned for 10 s.
 
 **Fix.** The submitter drops the operations of revoked origins from its backlog just before it signs, and reports them as pending. Envelopes that are
-already signed are still delivered.
+already sent are still delivered.
 
 **Test.** `tests/cases/guards/revoked_token_future_id_pays.py`.

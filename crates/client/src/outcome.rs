@@ -196,6 +196,15 @@ pub enum PendingCause {
     MissingPermission,
 }
 
+/// How long a lookup waits for silent nodes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LookupLimits {
+    /// Ends all steps. Without it, each step has the reader's timeout.
+    pub deadline: Option<tokio::time::Instant>,
+    /// Whether an id that a quorum's replies do not decide is `Unconfirmed` at once, although another node may hold it.
+    pub ends_at_quorum: bool,
+}
+
 /// What the log says about an id.
 #[derive(Clone, Debug)]
 pub enum LookupResult {

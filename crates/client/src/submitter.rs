@@ -16,8 +16,8 @@ mod submission;
 mod task;
 pub(crate) mod trace;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_types::operation::check_currencies;
@@ -38,7 +38,7 @@ use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
 use task::{EngineTask, read_clocks};
 
-/// Bounds the queries that a flood of retried idempotency keys has in progress.
+/// Bounds the queries that one origin's flood of retried idempotency keys has in progress.
 const MAX_FIRST_ATTEMPT_READS: usize = 256;
 
 #[derive(Clone, Copy, Debug)]
@@ -97,6 +97,7 @@ pub struct Submitter {
     shared: Arc<Shared>,
     resolves_keys: bool,
     relay_origin: u64,
+    deadline: Option<Instant>,
 }
 
 struct Shared {
@@ -111,7 +112,8 @@ struct Shared {
     is_accepting: watch::Receiver<bool>,
     signers: Arc<SignerCache>,
     runtime: Handle,
-    first_attempt_reads: Semaphore,
+    /// By origin.
+    first_attempt_reads: Mutex<BTreeMap<u64, Weak<Semaphore>>>,
 }
 
 impl Submitter {
@@ -161,9 +163,9 @@ impl Submitter {
             is_accepting,
             signers,
             runtime: Handle::current(),
-            first_attempt_reads: Semaphore::new(MAX_FIRST_ATTEMPT_READS),
+            first_attempt_reads: Mutex::default(),
         };
-        Ok(Self { shared: Arc::new(shared), resolves_keys: true, relay_origin: 0 })
+        Ok(Self { shared: Arc::new(shared), resolves_keys: true, relay_origin: 0, deadline: None })
     }
 
     /// Returns a handle that reports a keyed group's own outcomes, `DuplicateKey` and `Expired` included. It is for a
@@ -172,7 +174,12 @@ impl Submitter {
         Self { resolves_keys: false, ..self.clone() }
     }
 
-    /// Returns a handle that logs `origin` in the key lookups that it signs for envelopes signed elsewhere.
+    /// Returns a handle whose submissions end by `deadline`, if that precedes the configured timeout.
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { deadline: Some(deadline), ..self.clone() }
+    }
+
+    /// Returns a handle that queues envelopes signed elsewhere under `origin`, and logs it in their key lookups.
     pub fn with_relay_origin(&self, origin: u64) -> Self {
         Self { relay_origin: origin, ..self.clone() }
     }
@@ -198,7 +205,7 @@ impl Submitter {
         envelope.check_added_signers(signer.permissions).map_err(|error| SubmitError::Invalid(error.0))?;
         let operation_count = envelope.get_operations().len();
         collect_outcomes(operation_count, |on_outcome| {
-            self.queue_submission(Content::Signed(envelope), on_outcome)
+            self.queue_submission(Content::Signed(envelope, self.relay_origin), on_outcome)
         })
         .await
     }
@@ -221,7 +228,7 @@ impl Submitter {
         let _ = self.shared.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
     }
 
-    /// Stops signing operations that have one of `origins`, also those that are queued. They are reported as pending.
+    /// Stops signing and relaying for `origins`, also what is queued. That is reported as pending.
     pub fn set_revoked_origins(&self, origins: BTreeSet<u64>) {
         *self.shared.revoked_origins.lock() = origins;
     }
@@ -258,17 +265,11 @@ impl Submitter {
         self.shared.reader.check_log_unchanged().map_err(ReadError::LogChanged)?;
         let permit = self.shared.reserve_capacity(content.get_operations().len())?;
         let deadline = Instant::now() + self.shared.config.timeout;
+        let deadline = self.deadline.map_or(deadline, |own| own.min(deadline));
         if self.resolves_keys
             && content.get_operations().iter().any(|operation| operation.idempotency_key.is_some())
         {
-            keyed::queue_keyed_content(
-                &self.shared,
-                content,
-                self.relay_origin,
-                deadline,
-                Box::new(on_outcome),
-                permit,
-            );
+            keyed::queue_keyed_content(&self.shared, content, deadline, Box::new(on_outcome), permit);
         } else {
             self.shared.queue_content(content, deadline, Box::new(on_outcome), Some(permit));
         }
@@ -288,6 +289,16 @@ impl Submitter {
 type OutcomeCallback = Box<dyn FnMut(usize, Outcome) + Send>;
 
 impl Shared {
+    fn get_first_attempt_slots(&self, origin: u64) -> Arc<Semaphore> {
+        let mut semaphores = self.first_attempt_reads.lock();
+        semaphores.get(&origin).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let semaphore = Arc::new(Semaphore::new(MAX_FIRST_ATTEMPT_READS));
+            semaphores.retain(|_, other| other.strong_count() > 0);
+            semaphores.insert(origin, Arc::downgrade(&semaphore));
+            semaphore
+        })
+    }
+
     fn reserve_capacity(&self, operation_count: usize) -> Result<OwnedSemaphorePermit, SubmitError> {
         let limit = self.config.max_in_flight_operations;
         if operation_count > limit as usize {

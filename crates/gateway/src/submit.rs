@@ -4,7 +4,7 @@ mod admission;
 mod binary;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
 use attestlog_api::extract::{QueryParameters, RequestBody};
@@ -13,6 +13,7 @@ use attestlog_api::scheduling::{Party, run_in_background};
 use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
 use attestlog_client::{Outcome, PendingCause, Reader, SubmitError, Submitter};
 use attestlog_config::TokenGrant;
+use attestlog_types::operation::check_currencies;
 use attestlog_types::{Envelope, Operation};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -33,6 +34,9 @@ use admission::Admission;
 
 /// A reply with more receipts takes about a millisecond to build, so it is built off the async workers.
 const MAX_INLINE_RECEIPTS: usize = 64;
+
+/// The time for the proofs of a binary reply, beyond the submitter's timeout.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct SubmitState(Arc<SharedState>);
@@ -80,12 +84,36 @@ pub(crate) fn create_submit_routes(
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct SubmitParameters {
-    /// Whether each outcome carries `entry` and `receipt`. The default is false, except for an envelope.
+    /// Whether each outcome carries `entry` and `receipt`. The default is false.
     /// A `conflict` carries them whenever the token's scopes cover its entry.
     receipts: Option<bool>,
     /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
     #[serde(default)]
     known_epoch: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct EnvelopeParameters {
+    /// Whether each outcome carries `entry` and `receipt`. The default is true. A `conflict` always carries them.
+    receipts: Option<bool>,
+    /// The latest epoch whose proofs the caller has. `epoch_proofs` then holds only the later ones.
+    #[serde(default)]
+    known_epoch: u64,
+    /// Whether a new account may have a currency outside ISO 4217.
+    #[serde(default)]
+    allow_currency: bool,
+}
+
+/// For the routes whose operations have no field `allow_currency`.
+fn check_encoded_currencies(operations: &[Operation], allow_currency: bool) -> Result<(), Problem> {
+    if allow_currency {
+        return Ok(());
+    }
+    let consent =
+        "add allow_currency=true to the query, which the client packages after 0.2.0 do for their option";
+    check_currencies(operations, &[], consent).map_err(|error| Problem::unprocessable(error.0))
 }
 
 impl SubmitParameters {
@@ -129,20 +157,24 @@ async fn submit_operations(
 }
 
 /// Relays an envelope that the caller signed, and waits up to 10 s for its verified outcomes. Safe to repeat.
-#[utoipa::path(post, path = "/v1/envelopes", params(SubmitParameters), request_body = EnvelopeRequest,
+#[utoipa::path(post, path = "/v1/envelopes", params(EnvelopeParameters), request_body = EnvelopeRequest,
     responses((status = OK, description = "One result for each operation", body = SubmitResults)))]
 async fn submit_envelope(
     RelayAccess(grant): RelayAccess,
     State(SubmitState(state)): State<SubmitState>,
-    QueryParameters(parameters): QueryParameters<SubmitParameters>,
+    QueryParameters(EnvelopeParameters { receipts, known_epoch, allow_currency }): QueryParameters<
+        EnvelopeParameters,
+    >,
     key: KeyHeader,
     hint: FirstPackageHint,
     body: RequestBody,
 ) -> Result<Response, Problem> {
     key.check_absence()?;
+    let parameters = SubmitParameters { receipts, known_epoch };
     let with_receipts = parameters.receipts.unwrap_or(true);
     let envelope = body.parse_json(move |request: EnvelopeRequest| request.into_envelope(hint)).await?;
     let operations = envelope.get_operations().to_vec();
+    check_encoded_currencies(&operations, allow_currency)?;
     let submission = state.relay_envelope(grant.origin, state.submitter.clone(), envelope);
     state
         .run_submission(operations, with_receipts, parameters.get_first_proof_epoch(), |_| true, submission)
@@ -174,6 +206,11 @@ impl SharedState {
         .await
     }
 
+    /// Returns the time by which a request that starts now has its outcomes, whatever it reads first.
+    fn compute_deadline(&self) -> tokio::time::Instant {
+        tokio::time::Instant::now() + self.submitter.get_config().timeout
+    }
+
     fn is_old_retry(&self, operations: &[Operation]) -> bool {
         self.submitter.get_reader().are_operations_old(operations)
     }
@@ -185,15 +222,21 @@ impl SharedState {
         is_old_retry: bool,
         operations: Vec<Operation>,
     ) -> Result<Vec<Outcome>, Problem> {
+        let deadline = self.compute_deadline();
         if is_old_retry {
             let _slot = acquire_read_slot(ReadClass::Lookup { id_count: operations.len() }).await?;
-            return Box::pin(self.background_reader.read_old_outcomes(&operations))
+            return Box::pin(self.background_reader.read_old_outcomes(&operations, deadline))
                 .await
                 .map_err(convert_submit_error);
         }
-        check_permissions(&self.health, submitter.get_reader(), &operations).await?;
+        tokio::time::timeout_at(
+            deadline,
+            check_permissions(&self.health, submitter.get_reader(), &operations),
+        )
+        .await
+        .map_err(|_| Problem::unavailable("the check of the gateway's permissions timed out"))??;
         let operation_count = operations.len();
-        let submission = async move { submitter.submit(operations).await };
+        let submission = async move { submitter.with_deadline(deadline).submit(operations).await };
         self.admission.run_within_share(party, operation_count, submission).await
     }
 
@@ -204,7 +247,8 @@ impl SharedState {
         envelope: Envelope,
     ) -> Result<Vec<Outcome>, Problem> {
         let (signer, operation_count) = (envelope.get_signer(), envelope.get_operations().len());
-        let submission = async move { submitter.with_relay_origin(party).submit_envelope(envelope).await };
+        let submitter = submitter.with_relay_origin(party).with_deadline(self.compute_deadline());
+        let submission = async move { submitter.submit_envelope(envelope).await };
         let outcomes = self.admission.run_within_share(party, operation_count, submission).await?;
         // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
         if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {

@@ -9,7 +9,6 @@ import uuid
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import encode_operation, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 OPEN_ACCOUNT = 1
 REFERENCE = b"KSH".ljust(16, b"\0")
 

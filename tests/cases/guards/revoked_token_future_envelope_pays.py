@@ -9,8 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import encode_operation, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     def relay_envelope():

@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from record_support import build_transfer, create_cluster, describe_results
 
-IS_EXPECTED_TO_FAIL = True
 PAYMENT_COUNT = 130
 MAX_REPLY_SECONDS = 12
 

@@ -12,7 +12,6 @@ from collections import Counter
 from case_support import IS_CONTROL, run_case, wait_until
 from record_support import build_transfer, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 RETENTION_SETTINGS = 'worker_threads = 1\nretention = "15s"\ntuning.snapshot_interval_entries = 3000\n'
 PAYMENT_COUNT = 700

@@ -23,7 +23,6 @@ import urllib.request
 
 from case_support import BASE_PORT, BINARY, IS_CONTROL, run_case, run_program
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 SECOND_GATEWAY_PORT = BASE_PORT + 99
 USES_DEFAULTS = "--default-settings" in sys.argv

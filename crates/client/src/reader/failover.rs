@@ -7,6 +7,7 @@ use std::time::Duration;
 use attestlog_types::wire::{Query, QueryError, QueryReply};
 use attestlog_types::{Committee, NodeIndex, Role};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
 use super::Reader;
@@ -18,6 +19,9 @@ const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for large replies, and for long polls: an idle log still has a block every 200 ms.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
+/// After this many hedges, each asks twice as many nodes, because a third of the stake may be silent. Doubling at once
+/// would add to an overload.
+const SINGLE_HEDGE_COUNT: u32 = 2;
 
 /// What a caller makes of a reply that it could not fault.
 pub(super) enum Verdict<T> {
@@ -51,6 +55,8 @@ struct Attempt<'a> {
     candidates: VecDeque<NodeIndex>,
     /// Nodes asked since the last hedge that have not answered.
     awaited: Vec<NodeIndex>,
+    /// The least length of `awaited` while there are candidates.
+    min_awaited_count: usize,
     /// Nodes to ask again, unless some node has given a definite answer.
     transient_failures: Vec<NodeIndex>,
     has_definite_answer: bool,
@@ -133,7 +139,9 @@ impl Reader {
         let deadline = Instant::now() + self.timeout;
         let mut hedge_delay = get_hedge_delay(&query);
         let mut hedge_time = Instant::now() + hedge_delay;
-        let mut replies = FuturesUnordered::new();
+        // Copies of these replies would fill a slow link.
+        let is_bulk = matches!(query, Query::Blocks { .. } | Query::StateChunk { .. });
+        let (mut replies, mut hedge_count) = (FuturesUnordered::new(), 0);
         loop {
             self.check_log_unchanged()?;
             if is_outdated() {
@@ -167,6 +175,10 @@ impl Reader {
                         return Err(attempt.into_error());
                     }
                     attempt.start_hedge();
+                    hedge_count += 1;
+                    if hedge_count > SINGLE_HEDGE_COUNT && !is_bulk {
+                        attempt.min_awaited_count = attempt.min_awaited_count.saturating_mul(2);
+                    }
                     hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
                     hedge_time = Instant::now() + hedge_delay;
                 }
@@ -183,7 +195,7 @@ impl Reader {
         ReadError::Node { node: self.get_node_name(node), error }
     }
 
-    /// Rotates over verifiers and observers. Sequencers, which are on the write path, come after them,
+    /// Rotates the first choice over verifiers and observers. Sequencers, which are on the write path, come after them,
     /// and demoted nodes last.
     fn order_nodes(&self, committee: &Committee, candidates: Candidates) -> Vec<NodeIndex> {
         if let Some(node) = self.pinned_node {
@@ -202,6 +214,10 @@ impl Reader {
             };
             let first_index = index.checked_rem(list.len()).unwrap_or(0);
             list.rotate_left(first_index);
+            // Neighbors in the genesis often share a site, and fail together.
+            if let Some(alternatives) = list.get_mut(1..) {
+                alternatives.shuffle(&mut rand::rng());
+            }
         }
         for node in committee.get_sequencers() {
             if is_healthy(&node) { nodes.push(node) } else { demoted.push(node) }
@@ -230,6 +246,7 @@ impl<'a> Attempt<'a> {
             possible_holder_count: candidates.len(),
             candidates: candidates.into(),
             awaited: Vec::new(),
+            min_awaited_count: 1,
             transient_failures: Vec::new(),
             has_definite_answer: false,
             claim_stake: None,
@@ -246,7 +263,8 @@ impl<'a> Attempt<'a> {
         let awaited_stake: u64 = self.awaited.iter().map(|node| committee.get_stake(*node)).sum();
         let needs_stake = self.claim_stake.is_some_and(|stake| !committee.is_blocking(stake + awaited_stake));
         let verifier_index = || self.candidates.iter().position(|node| committee.is_verifier(*node));
-        let index = needs_stake.then(verifier_index).flatten().or(self.awaited.is_empty().then_some(0))?;
+        let needs_node = self.awaited.len() < self.min_awaited_count;
+        let index = needs_stake.then(verifier_index).flatten().or(needs_node.then_some(0))?;
         self.candidates.remove(index).inspect(|node| self.awaited.push(*node))
     }
 

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, NodeIndex, TransferId};
 use futures_util::stream::{self, StreamExt};
+use tokio::time::Instant;
 
 use super::failover::{Candidates, Verdict};
 use super::{Reader, check_match, make_mismatch_error};
+use crate::outcome::LookupLimits;
 use crate::{LookupResult, NodeError, ReadError, Receipt, UnknownReason};
 
 /// Up to this many ids go to any node, in one query.
@@ -62,26 +64,59 @@ struct Survey {
     statements: Vec<AbsenceStatement>,
 }
 
+impl Survey {
+    fn has_absent_id(&self) -> bool {
+        self.evidence.values().any(|it| it.receipt.is_none() && self.committee.is_blocking(it.absent_stake))
+    }
+
+    fn has_quorum(&self) -> bool {
+        self.committee.is_quorum(self.answered_nodes.iter().map(|node| self.committee.get_stake(*node)).sum())
+    }
+}
+
 impl Reader {
     /// Returns what the log says about each of `ids`, in order.
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
-        self.ensure_fresh().await?;
+        self.lookup_ids_within(ids, LookupLimits::default()).await
+    }
+
+    /// The ids of a failed query are `Unconfirmed`. Fails only if that leaves no other result.
+    pub(crate) async fn lookup_ids_within(
+        &self,
+        ids: &[TransferId],
+        limits: LookupLimits,
+    ) -> Result<Vec<LookupResult>, ReadError> {
+        self.limit_timeout(limits).ensure_fresh().await?;
         let mut results = vec![LookupResult::Unconfirmed; ids.len()];
         let mut members: Vec<Member> = ids.iter().copied().zip(0..).collect();
         members.sort_unstable();
         if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
-            members = self.find_receipts(members, &mut results).await?;
+            members = self.find_receipts(members, &mut results, limits).await?;
         }
-        for members in split_members(&members) {
-            let mut survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
-            while !self.confirm_absences(&mut survey).await {
-                survey = self.collect_evidence(members.iter().map(|(id, _)| *id)).await?;
-            }
-            for (id, index) in members {
-                results[*index] = self.evaluate_evidence(id, &survey);
+        let (mut queries, mut error) = (Vec::from_iter(split_members(&members)), None);
+        while !queries.is_empty() {
+            let reads = Vec::from_iter(queries.drain(..).map(|members| async move {
+                Ok((members, self.collect_evidence(members.iter().map(|(id, _)| *id), limits).await?))
+            }));
+            let replies: Vec<_> =
+                stream::iter(reads).buffer_unordered(MAX_CONCURRENT_QUERIES).collect().await;
+            let mut surveys = Vec::from_iter(
+                replies.into_iter().filter_map(|reply| reply.map_err(|cause| error = Some(cause)).ok()),
+            );
+            queries = self.limit_timeout(limits).confirm_absences(&mut surveys).await;
+            for (members, survey) in surveys {
+                members.iter().for_each(|(id, index)| results[*index] = self.evaluate_evidence(id, &survey));
             }
         }
-        Ok(results)
+        self.check_log_unchanged()?;
+        error
+            .filter(|_| results.iter().all(|it| matches!(it, LookupResult::Unconfirmed)))
+            .map_or(Ok(results), Err)
+    }
+
+    /// Returns a reader for the next step of a lookup.
+    fn limit_timeout(&self, limits: LookupLimits) -> Self {
+        self.with_timeout(limits.deadline.map_or(self.timeout, |it| self.timeout.min(it - Instant::now())))
     }
 
     pub async fn lookup_id(&self, id: TransferId) -> Result<LookupResult, ReadError> {
@@ -93,7 +128,7 @@ impl Reader {
         &self,
         ids: &[TransferId],
     ) -> Result<Vec<AbsenceStatement>, ReadError> {
-        Ok(self.collect_evidence(ids.iter().copied()).await?.statements)
+        Ok(self.collect_evidence(ids.iter().copied(), LookupLimits::default()).await?.statements)
     }
 
     /// Asks one node about each of the sorted `members`, and sets the `results` of those that it has receipts for.
@@ -103,12 +138,15 @@ impl Reader {
         &self,
         members: Vec<Member>,
         results: &mut [LookupResult],
+        limits: LookupLimits,
     ) -> Result<Vec<Member>, ReadError> {
         let partitions = self.partition_members(members);
         let mut queries = Vec::new();
         for (node, members) in &partitions {
             for members in split_members(members) {
-                queries.push(async move { (members, self.query_receipts(*node, members).await) });
+                queries.push(async move {
+                    (members, self.limit_timeout(limits).query_receipts(*node, members).await)
+                });
             }
         }
         let mut replies = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES);
@@ -171,22 +209,26 @@ impl Reader {
         Ok(())
     }
 
+    fn is_pruned_everywhere(&self, id: &TransferId, survey: &Survey) -> bool {
+        let (committee, evidence) = (&survey.committee, &survey.evidence[id]);
+        if !evidence.is_reported_pruned || !self.is_confirmed(committee, evidence.pruned_stake) {
+            return false;
+        }
+        let mut lacking_nodes = survey.answered_nodes.clone();
+        lacking_nodes.retain(|node| !evidence.failed_nodes.contains(node));
+        let window_end_us = *self.get_genesis().get_id_window_us(id).end();
+        self.is_lacked_everywhere(committee, &lacking_nodes, |oldest| oldest.timestamp_us > window_end_us)
+    }
+
     fn evaluate_evidence(&self, id: &TransferId, survey: &Survey) -> LookupResult {
         let (committee, evidence) = (&survey.committee, &survey.evidence[id]);
-        let is_pruned = evidence.is_reported_pruned && self.is_confirmed(committee, evidence.pruned_stake);
-        let is_lacked_everywhere = || {
-            let mut lacking_nodes = survey.answered_nodes.clone();
-            lacking_nodes.retain(|node| !evidence.failed_nodes.contains(node));
-            let window_end_us = *self.get_genesis().get_id_window_us(id).end();
-            self.is_lacked_everywhere(committee, &lacking_nodes, |oldest| oldest.timestamp_us > window_end_us)
-        };
         match &evidence.receipt {
             Some(receipt) => LookupResult::Found(receipt.clone()),
             None if committee.is_blocking(evidence.absent_stake) => {
                 UnknownReason::for_absent_id(self.get_genesis(), id)
                     .map_or(LookupResult::Expired, LookupResult::Unknown)
             }
-            None if is_pruned && is_lacked_everywhere() => {
+            None if self.is_pruned_everywhere(id, survey) => {
                 LookupResult::Unknown(UnknownReason::HistoryPruned)
             }
             None if evidence.is_reported_absent
@@ -199,26 +241,33 @@ impl Reader {
     }
 
     /// An absence is final, and a third of a past epoch's keys can sign one for a reader that knows no later epoch. So
-    /// it counts only after a quorum has answered a freshness round, and is otherwise pending. Returns false if that
-    /// round led to a later epoch.
-    async fn confirm_absences(&self, survey: &mut Survey) -> bool {
-        let is_absent = |it: &Evidence| it.receipt.is_none() && survey.committee.is_blocking(it.absent_stake);
-        if self.is_fresh() || !survey.evidence.values().any(is_absent) {
-            return true;
+    /// it counts only after a quorum has answered a freshness round, and is otherwise pending. If that round led to a
+    /// later epoch, removes the surveys with an absence and returns their members.
+    async fn confirm_absences<'a>(&self, surveys: &mut Vec<(&'a [Member], Survey)>) -> Vec<&'a [Member]> {
+        if self.is_fresh() || !surveys.iter().any(|(_, survey)| survey.has_absent_id()) {
+            return Vec::new();
         }
         if self.confirm_fresh_height().await.is_ok() {
-            return self.get_committee().epoch == survey.committee.epoch;
+            let epoch = self.get_committee().epoch;
+            let outdated =
+                surveys.extract_if(.., |(_, it)| it.committee.epoch != epoch && it.has_absent_id());
+            return outdated.map(|(members, _)| members).collect();
         }
-        for evidence in survey.evidence.values_mut() {
+        for evidence in surveys.iter_mut().flat_map(|(_, survey)| survey.evidence.values_mut()) {
             evidence.pending_stake += std::mem::take(&mut evidence.absent_stake);
         }
-        true
+        Vec::new()
     }
 
-    async fn collect_evidence(&self, ids: impl Iterator<Item = TransferId>) -> Result<Survey, ReadError> {
+    async fn collect_evidence(
+        &self,
+        ids: impl Iterator<Item = TransferId>,
+        limits: LookupLimits,
+    ) -> Result<Survey, ReadError> {
         let ids = Vec::from_iter(ids);
         loop {
-            if let Some(survey) = self.survey_committee(self.get_committee(), &ids).await? {
+            let reader = self.limit_timeout(limits);
+            if let Some(survey) = reader.survey_committee(self.get_committee(), &ids, limits).await? {
                 return Ok(survey);
             }
         }
@@ -229,29 +278,35 @@ impl Reader {
         &self,
         committee: Arc<Committee>,
         ids: &[TransferId],
+        limits: LookupLimits,
     ) -> Result<Option<Survey>, ReadError> {
-        let (mut answered_nodes, mut statements) = (HashSet::new(), Vec::new());
-        let mut evidence: HashMap<_, _> = ids.iter().map(|id| (*id, Evidence::default())).collect();
-        let query = Query::Lookup { ids: evidence.keys().copied().collect() };
+        let mut survey = Survey {
+            committee: committee.clone(),
+            evidence: ids.iter().map(|id| (*id, Evidence::default())).collect(),
+            answered_nodes: HashSet::new(),
+            statements: Vec::new(),
+        };
+        let query = Query::Lookup { ids: survey.evidence.keys().copied().collect() };
         let judge = |node, reply: QueryReply| {
             let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
             let statement = answer.absence.clone();
-            self.add_evidence(&committee, node, answer, &mut evidence)?;
-            statements.extend(statement);
-            answered_nodes.insert(node);
+            self.add_evidence(&committee, node, answer, &mut survey.evidence)?;
+            survey.statements.extend(statement);
+            survey.answered_nodes.insert(node);
             // Even `pending` needs a blocking set, or one node could hide an outcome.
-            let is_complete = evidence.values().all(|evidence| {
+            let is_decided = |(id, evidence): (&TransferId, &Evidence)| {
                 evidence.receipt.is_some()
                     || committee.is_blocking(evidence.absent_stake.max(evidence.pending_stake))
-            });
+                    || self.is_pruned_everywhere(id, &survey)
+            };
+            let is_complete =
+                (limits.ends_at_quorum && survey.has_quorum()) || survey.evidence.iter().all(is_decided);
             Ok(if is_complete { Verdict::Accept(()) } else { Verdict::AskVerifiers })
         };
         match self.query_committee(&committee, self.get_min_height(), query, Candidates::All, judge).await {
             Ok(None) => Ok(None),
             // One unconfirmed id does not fail the others.
-            Ok(Some(())) | Err(ReadError::Unconfirmed) => {
-                Ok(Some(Survey { committee, evidence, answered_nodes, statements }))
-            }
+            Ok(Some(())) | Err(ReadError::Unconfirmed) => Ok(Some(survey)),
             Err(error) => Err(error),
         }
     }

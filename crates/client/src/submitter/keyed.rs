@@ -12,7 +12,7 @@ use std::time::Duration;
 use attestlog_types::Operation;
 use attestlog_types::wire::Refusal;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::submission::Content;
@@ -55,7 +55,6 @@ impl KeyedCall {
 pub(super) fn queue_keyed_content(
     shared: &Arc<Shared>,
     content: Content,
-    relay_origin: u64,
     deadline: Instant,
     on_outcome: OutcomeCallback,
     permit: OwnedSemaphorePermit,
@@ -65,7 +64,7 @@ pub(super) fn queue_keyed_content(
         Content::Unsigned(operations) => {
             (Content::Unsigned(create_first_attempt(&shared.reader, operations, start_time_us).into()), None)
         }
-        Content::Signed(_) => (content.clone(), Some(relay_origin)),
+        Content::Signed(_, origin) => (content.clone(), Some(*origin)),
     };
     let reporter =
         Reporter { on_outcome, unreported_count: content.get_operations().len(), permit: Some(permit) };
@@ -147,7 +146,7 @@ impl OpenGroup {
                 }
                 Step::LookUpKey(lookup) => {
                     // The lookup has this submitter's signature, which a revoked signer must not obtain.
-                    if let Content::Signed(envelope) = &self.content
+                    if let Content::Signed(envelope, _) = &self.content
                         && shared.signers.is_revoked(envelope.get_signer()).await.ok()?
                     {
                         return Some(describe_revoked_group(outcomes));
@@ -157,7 +156,8 @@ impl OpenGroup {
                 }
                 Step::ReadFirstAttempt(position) => {
                     self.cause = PendingCause::FirstAttemptUnread { position };
-                    return Some(read_first_attempt(shared, group, position).await);
+                    let slots = shared.get_first_attempt_slots(self.content.get_origin(self.range.start));
+                    return Some(read_first_attempt(shared, &slots, group, position).await);
                 }
                 Step::Accept => return Some(outcomes),
                 Step::Answer(outcome) => return Some(vec![outcome; group.len()]),
@@ -208,9 +208,14 @@ async fn submit_group(
     outcomes.await.ok()
 }
 
-async fn read_first_attempt(shared: &Shared, group: &[Operation], position: u64) -> Vec<Outcome> {
+async fn read_first_attempt(
+    shared: &Shared,
+    slots: &Semaphore,
+    group: &[Operation],
+    position: u64,
+) -> Vec<Outcome> {
     loop {
-        let permit = shared.first_attempt_reads.acquire().await;
+        let permit = slots.acquire().await;
         match shared.reader.read_entries(position, group.len()).await {
             Ok(Some(receipts)) => return compare_attempts(group, &receipts),
             Ok(None) => return vec![Outcome::Unknown(UnknownReason::HistoryPruned); group.len()],

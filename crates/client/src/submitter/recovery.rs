@@ -10,8 +10,10 @@ use tokio::time::Instant;
 use super::engine::Now;
 use super::router::RequestId;
 use super::submission::{Part, SubmissionTable};
+use crate::outcome::LookupLimits;
 use crate::{LookupResult, Outcome, PendingCause};
 
+/// In each `LaneKey`.
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 /// The ids of a batch share certificates and proofs, so a backlog of lookups gets cheaper as it grows.
 const MAX_BATCH_IDS: usize = 8192;
@@ -55,6 +57,8 @@ pub(super) struct Lookup {
     pub request_id: Option<RequestId>,
     /// The signer of that envelope, if a sequencer claims that it is revoked.
     pub suspected_signer: Option<SignerIndex>,
+    /// Whether a quorum's replies have left an old id of it undecided, so that it must wait for every node.
+    pub is_slow: bool,
 }
 
 impl Lookup {
@@ -63,7 +67,7 @@ impl Lookup {
     }
 
     pub fn from_parts(parts: Vec<Part>) -> Self {
-        Self { parts, request_id: None, suspected_signer: None }
+        Self { parts, request_id: None, suspected_signer: None, is_slow: false }
     }
 }
 
@@ -79,15 +83,33 @@ enum Step {
     Resend(Part),
 }
 
+/// Lookups share requests only within a lane, so that none waits for another origin or for a slow one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct LaneKey {
+    origin: u64,
+    is_slow: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    queued: VecDeque<Lookup>,
+    running_count: usize,
+}
+
 /// Ids for one call of `Reader::lookup_ids`.
 pub struct LookupRequest {
     pub ids: Vec<TransferId>,
     /// One for each id.
     origins: Vec<Origin>,
     lookups: Vec<Lookup>,
+    lane: LaneKey,
 }
 
 impl LookupRequest {
+    pub(super) fn get_limits(&self) -> LookupLimits {
+        LookupLimits { deadline: None, ends_at_quorum: !self.lane.is_slow }
+    }
+
     pub(super) fn list_routed_envelopes(&self) -> Vec<RequestId> {
         self.lookups.iter().filter_map(|lookup| lookup.request_id).collect()
     }
@@ -108,8 +130,10 @@ pub struct LookupReport {
 
 pub(super) struct Recovery {
     genesis: Arc<Genesis>,
+    /// Lookups that have no lane yet.
     queued: VecDeque<Lookup>,
-    running_count: usize,
+    /// Those with a queued or running lookup.
+    lanes: BTreeMap<LaneKey, Lane>,
     /// The second part of the key makes it unique.
     timers: BTreeMap<(Instant, u64), Step>,
     timer_count: u64,
@@ -117,7 +141,13 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn new(genesis: Arc<Genesis>) -> Self {
-        Self { genesis, queued: VecDeque::new(), running_count: 0, timers: BTreeMap::new(), timer_count: 0 }
+        Self {
+            genesis,
+            queued: VecDeque::new(),
+            lanes: BTreeMap::new(),
+            timers: BTreeMap::new(),
+            timer_count: 0,
+        }
     }
 
     pub fn queue_lookup(&mut self, lookup: Lookup) {
@@ -161,13 +191,25 @@ impl Recovery {
 
     /// Takes queued lookups, many to a request.
     pub fn pop_request(&mut self, submissions: &SubmissionTable) -> Option<LookupRequest> {
-        if self.queued.is_empty() || self.running_count == MAX_CONCURRENT_LOOKUPS {
-            return None;
+        for lookup in self.queued.drain(..) {
+            // A refused envelope is looked up as a whole, in the lane of its first origin.
+            let find_origin =
+                |part: &Part| Some(submissions.get_unresolved(part)?.content.get_origin(part.range.start));
+            let origin = lookup.parts.iter().find_map(find_origin).unwrap_or_default();
+            self.lanes
+                .entry(LaneKey { origin, is_slow: lookup.is_slow })
+                .or_default()
+                .queued
+                .push_back(lookup);
         }
-        self.running_count += 1;
-        let mut request = LookupRequest { ids: Vec::new(), origins: Vec::new(), lookups: Vec::new() };
+        let mut lanes = self.lanes.iter_mut();
+        let (key, lane) =
+            lanes.find(|(_, it)| !it.queued.is_empty() && it.running_count < MAX_CONCURRENT_LOOKUPS)?;
+        lane.running_count += 1;
+        let mut request =
+            LookupRequest { ids: Vec::new(), origins: Vec::new(), lookups: Vec::new(), lane: *key };
         while request.ids.len() < MAX_BATCH_IDS
-            && let Some(lookup) = self.queued.pop_front()
+            && let Some(lookup) = lane.queued.pop_front()
         {
             for part in &lookup.parts {
                 let submission = submissions.get_unresolved(part).into_iter();
@@ -192,7 +234,9 @@ impl Recovery {
         now: Now,
     ) -> Vec<RequestId> {
         let LookupReport { request, results, revoked_signers } = report;
-        self.running_count -= 1;
+        self.lanes.entry(request.lane).and_modify(|lane| lane.running_count -= 1);
+        self.lanes.retain(|_, lane| lane.running_count > 0 || !lane.queued.is_empty());
+        let mut slow_submissions = BTreeSet::new();
         for (Origin { submission_id, index, suspected_signer }, result) in
             request.origins.into_iter().zip(results)
         {
@@ -201,6 +245,11 @@ impl Recovery {
                 .then_some(Outcome::Pending(PendingCause::RevokedSigner));
             submissions.update(submission_id, |submission| {
                 let operation = &submission.content.get_operations()[index];
+                if matches!(result, LookupResult::Unconfirmed)
+                    && classify_timing(&self.genesis, now.wall_us, std::iter::once(operation)) == Timing::Past
+                {
+                    slow_submissions.insert(submission_id);
+                }
                 if let Some(outcome) = Outcome::from_lookup(operation, result).or(revocation) {
                     submission.resolve_operation(index, outcome);
                 }
@@ -212,6 +261,8 @@ impl Recovery {
             if lookup.parts.is_empty() {
                 resolved_envelopes.extend(lookup.request_id);
             } else {
+                lookup.is_slow =
+                    lookup.parts.iter().any(|part| slow_submissions.contains(&part.submission_id));
                 self.schedule_retry(lookup, submissions, now);
             }
         }
@@ -231,7 +282,7 @@ impl Recovery {
             let unresolved = submission.flat_map(|submission| submission.iter_unresolved(part.range.clone()));
             let operations = unresolved.map(|(_, operation)| operation);
             let step = match classify_timing(&self.genesis, now.wall_us, operations) {
-                Timing::Past => Step::LookUp(Lookup::from_part(part)),
+                Timing::Past => Step::LookUp(Lookup { is_slow: lookup.is_slow, ..Lookup::from_part(part) }),
                 Timing::Current(_) | Timing::Future(_) => Step::Resend(part),
             };
             self.schedule_step(time, step);

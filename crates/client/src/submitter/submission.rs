@@ -24,14 +24,23 @@ pub(super) fn split_groups(operations: &[Operation]) -> impl Iterator<Item = Ran
 #[derive(Clone)]
 pub(super) enum Content {
     Unsigned(Arc<Vec<Operation>>),
-    Signed(Envelope),
+    /// With the origin of the token that relays it. Its signer chooses those of its operations.
+    Signed(Envelope, u64),
 }
 
 impl Content {
     pub fn get_operations(&self) -> &[Operation] {
         match self {
             Self::Unsigned(operations) => operations,
-            Self::Signed(envelope) => envelope.get_operations(),
+            Self::Signed(envelope, _) => envelope.get_operations(),
+        }
+    }
+
+    /// Returns the origin whose share of the submitter the operation at `index` uses.
+    pub fn get_origin(&self, index: usize) -> u64 {
+        match self {
+            Self::Unsigned(operations) => operations[index].origin,
+            Self::Signed(_, origin) => *origin,
         }
     }
 
@@ -39,7 +48,7 @@ impl Content {
     pub fn split_units(&self, range: Range<usize>) -> impl Iterator<Item = Range<usize>> + '_ {
         let (groups, whole) = match self {
             Self::Unsigned(operations) => (&operations[range.clone()], None),
-            Self::Signed(envelope) => (&[][..], Some(0..envelope.get_operations().len())),
+            Self::Signed(envelope, _) => (&[][..], Some(0..envelope.get_operations().len())),
         };
         split_groups(groups).map(move |group| range.start + group.start..range.start + group.end).chain(whole)
     }

@@ -132,7 +132,7 @@ async fn run_lookup(reader: Reader, signers: Arc<SignerCache>, request: LookupRe
             revoked_signers.insert(signer);
         }
     }
-    let results = reader.lookup_ids(&request.ids).await;
+    let results = reader.lookup_ids_within(&request.ids, request.get_limits()).await;
     let results = results.inspect_err(|error| tracing::debug!("lookup failed: {error}")).unwrap_or_default();
     LookupReport { request, results, revoked_signers }
 }

@@ -14,4 +14,5 @@ mod linked_groups;
 mod reads;
 mod restored_log;
 mod retries;
+mod silent_nodes;
 mod unknown_ids;

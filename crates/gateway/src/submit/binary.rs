@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use attestlog_api::access::{RelayAccess, SigningAccess};
-use attestlog_api::extract::RequestBody;
+use attestlog_api::extract::{QueryParameters, RequestBody};
 use attestlog_api::json::UNDISCLOSED_ENTRY_DETAIL;
 use attestlog_api::{Problem, create_submitted_reply};
 use attestlog_client::{LookupResult, Outcome, Reader, Receipt, UnknownReason, find_first_position};
@@ -14,25 +14,40 @@ use attestlog_types::{Envelope, Operation};
 use axum::extract::State;
 use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
+use serde::Deserialize;
+use tokio::time::timeout_at;
+use utoipa::IntoParams;
 
-use super::{SharedState, SubmitState};
+use super::{PROOF_TIMEOUT, SharedState, SubmitState, check_encoded_currencies};
 use crate::proofs::{iter_proven_operations, merge_receipts, prove_absence};
 use crate::request::{CompatiblePackage, NamespaceHeader, can_disclose, decode_operations};
 
 const MAX_CONCURRENT_READS: usize = 32;
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BinaryParameters {
+    /// Whether a new account may have a currency outside ISO 4217.
+    #[serde(default)]
+    allow_currency: bool,
+}
+
 /// Signs and submits operations. The body lists each with the text of its idempotency key, if it has one.
 /// For the client packages.
-#[utoipa::path(post, path = "/v1/submit/operations", request_body(content_type = "application/octet-stream"),
+#[utoipa::path(post, path = "/v1/submit/operations", params(BinaryParameters),
+    request_body(content_type = "application/octet-stream"),
     responses((status = OK, description = "The canonical `RelayedAnswer`", content_type = "application/octet-stream")))]
 pub(super) async fn submit_binary_operations(
     SigningAccess(grant): SigningAccess,
     _: CompatiblePackage,
     State(SubmitState(state)): State<SubmitState>,
+    QueryParameters(parameters): QueryParameters<BinaryParameters>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
     let (party, parser_grant) = (grant.origin, grant.clone());
     let operations = body.parse_bytes(move |bytes| decode_operations(&parser_grant, &bytes)).await?;
+    check_encoded_currencies(&operations, parameters.allow_currency)?;
     let (submitter, is_old) = (state.submitter.without_key_resolution(), state.is_old_retry(&operations));
     super::run_request(party, is_old, async move {
         let submission = state.submit_or_look_up(party, submitter, is_old, operations.clone());
@@ -42,19 +57,22 @@ pub(super) async fn submit_binary_operations(
 }
 
 /// Relays an envelope that the caller signed, which is the body. For the client packages.
-#[utoipa::path(post, path = "/v1/submit/envelope", request_body(content_type = "application/octet-stream"),
+#[utoipa::path(post, path = "/v1/submit/envelope", params(BinaryParameters),
+    request_body(content_type = "application/octet-stream"),
     responses((status = OK, description = "The canonical `RelayedAnswer`", content_type = "application/octet-stream")))]
 pub(super) async fn submit_binary_envelope(
     RelayAccess(grant): RelayAccess,
     _: CompatiblePackage,
     namespace: NamespaceHeader,
     State(SubmitState(state)): State<SubmitState>,
+    QueryParameters(parameters): QueryParameters<BinaryParameters>,
     body: RequestBody,
 ) -> Result<Response, Problem> {
     let decode = |bytes| {
         Envelope::decode_without_key_checks(bytes).map_err(|error| Problem::unprocessable(error.to_string()))
     };
     let envelope = body.parse_bytes(decode).await?;
+    check_encoded_currencies(envelope.get_operations(), parameters.allow_currency)?;
     namespace.check_operations(&grant, envelope.get_operations())?;
     let submission =
         state.relay_envelope(grant.origin, state.submitter.without_key_resolution(), envelope.clone());
@@ -68,11 +86,12 @@ impl SharedState {
         can_disclose: impl Fn(&Operation) -> bool,
         submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
     ) -> Result<Response, Problem> {
-        let start_time = Instant::now();
+        // The caller sees an outcome whose proof misses `deadline` as pending, and asks again.
+        let (start_time, deadline) = (Instant::now(), self.compute_deadline() + PROOF_TIMEOUT);
         let mut outcomes = submission.await?;
         self.metrics.record_submission(&outcomes, start_time);
         let reader = self.submitter.get_reader().with_min_height(0);
-        restore_member_receipts(&reader, operations, &mut outcomes).await;
+        timeout_at(deadline, restore_member_receipts(&reader, operations, &mut outcomes)).await.ok();
         let (mut reply, mut absent_ids) = (RelayedAnswer::default(), Vec::new());
         for (operation, outcome) in operations.iter().zip(&outcomes) {
             match outcome {
@@ -84,7 +103,7 @@ impl SharedState {
             }
         }
         let groups = split_groups(operations, &outcomes);
-        let first_attempts = read_first_attempts(&reader, &groups).await;
+        let first_attempts = read_first_attempts(&reader, &groups, deadline).await;
         let mut receipts = Vec::new();
         for (index, members) in operations.split_inclusive(|operation| !operation.linked).enumerate() {
             let (group, first_attempt) = (groups[index], first_attempts.get(&index));
@@ -109,7 +128,8 @@ impl SharedState {
         let undisclosed_ids = HashSet::<_>::from_iter(&reply.answer.unavailable);
         absent_ids.retain(|id| !undisclosed_ids.contains(id));
         reply.answer.receipts = merge_receipts(receipts.into_iter(), can_disclose);
-        reply.expiry_proof = prove_absence(&reader, &absent_ids).await;
+        reply.expiry_proof =
+            timeout_at(deadline, prove_absence(&reader, &absent_ids)).await.unwrap_or_default();
         Ok(create_submitted_reply(encode_frame(&reply)))
     }
 }
@@ -139,12 +159,17 @@ fn split_groups<'a>(operations: &[Operation], mut outcomes: &'a [Outcome]) -> Ve
 
 /// Returns, by index in `groups`, the entries of the group that first used its key, with no more members than the
 /// retry, or `None` if they are pruned. Without them the caller asks again.
-async fn read_first_attempts(reader: &Reader, groups: &[&[Outcome]]) -> HashMap<usize, Option<Vec<Receipt>>> {
+async fn read_first_attempts(
+    reader: &Reader,
+    groups: &[&[Outcome]],
+    deadline: tokio::time::Instant,
+) -> HashMap<usize, Option<Vec<Receipt>>> {
     let mut reads = Vec::new();
     for (index, group) in groups.iter().enumerate() {
         reads.extend(find_first_position(group).map(|position| async move {
             // One more entry, which is the successor of the last member if the first attempt was longer.
-            let entries = reader.read_entries(position, group.len() + 1).await.unwrap_or(Some(Vec::new()));
+            let entries = timeout_at(deadline, reader.read_entries(position, group.len() + 1)).await;
+            let entries = entries.ok().and_then(Result::ok).unwrap_or(Some(Vec::new()));
             let list_members = |entries: Vec<Receipt>| {
                 let members =
                     std::iter::successors(entries.into_iter().next(), Receipt::get_linked_successor);
