@@ -1,6 +1,7 @@
 //! Durable writes and permission checks for configuration and secret files.
 
 mod atomic_file;
+mod path_lock;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -13,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use atomic_file::AtomicFile;
+pub use path_lock::PathLock;
 
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub const PRIVATE_MODE: u32 = 0o600;

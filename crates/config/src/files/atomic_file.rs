@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
 use tempfile::TempPath;
 
-use super::{PRIVATE_MODE, PUBLIC_MODE, follow_symlinks, get_parent, lock_parent_directory, sync_parent};
+use super::{PRIVATE_MODE, PUBLIC_MODE, PathLock, follow_symlinks, get_parent, sync_parent};
 
 const OTHER_USERS_BITS: u32 = 0o007;
 /// One sync of a large file would delay the votes of nodes on the same disk. See `journal/exports.md`.
@@ -76,8 +76,8 @@ impl AtomicFile {
     pub fn commit_with_summary(mut self, mut summary: Self) -> Result<()> {
         self.prepare_commit()?;
         summary.prepare_commit()?;
-        // Concurrent callers must not interleave their renames. NFS cannot lock a directory.
-        let _lock = lock_parent_directory(&self.path).ok();
+        // Concurrent callers must not interleave their renames. Not every file system has locks.
+        let _lock = PathLock::acquire(&self.path).ok();
         if summary.path.exists() {
             fs::remove_file(&summary.path)
                 .and_then(|()| sync_parent(&summary.path))

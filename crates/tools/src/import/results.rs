@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use attestlog_config::csv_input::{ColumnArguments, CsvReader};
-use attestlog_config::files::lock_parent_directory;
+use attestlog_config::files::PathLock;
 use attestlog_types::TransferId;
 
 use super::batch::PaymentKey;
@@ -65,8 +65,8 @@ pub fn check_writable(path: &Path) -> Result<()> {
 /// Returns the path written. If `path` holds a result that `progress` lacks, a finished import first copies it
 /// to a numbered path, and an unfinished one leaves it and writes to the numbered path.
 pub fn write_results(path: &Path, progress: &Progress, is_finished: bool) -> Result<PathBuf> {
-    // Another import must not replace the file between the check and the write. NFS cannot lock a directory.
-    let _lock = lock_parent_directory(path).ok();
+    // Another import must not replace the file between the check and the write. Not every file system has locks.
+    let _lock = PathLock::acquire(path).ok();
     if !path.try_exists()? || are_results_included(path, progress) {
         return write_table(path, progress).map(|()| path.to_owned());
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use attestlog_config::files::{AtomicFile, lock_parent_directory};
+use attestlog_config::files::{AtomicFile, PathLock};
 
 const ADVICE: &str = "stop the program that writes it, or pass another --output";
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,8 +44,8 @@ impl<'a> ReplacedInput<'a> {
 
     pub fn replace_file(mut self, mut output: AtomicFile) -> Result<()> {
         output.prepare_commit()?;
-        // Excludes another renewal. NFS cannot lock a directory.
-        let _lock = lock_parent_directory(&self.path.canonicalize()?).ok();
+        // Excludes another renewal. Not every file system has locks.
+        let _lock = PathLock::acquire(self.path).ok();
         self.check_unchanged()?;
         output.commit()?;
         self.copy_late_writes()
