@@ -83,7 +83,7 @@ Each test is marked as expected to fail.
 
 ### Without a test
 
-The tests in `tests/expected_failures.txt` are open failures too. The later sections have more, on the 5 s bound, time, the intake and stored proofs.
+The later sections have more, on the 5 s bound, time, the intake and stored proofs.
 
 - After a restore, a lying node, or one of 0.2.0, that holds the replaced log's higher certificate can stop the cluster and leave that lock on its verifiers.
   Until a returning node reaches a peer, its holdings count.

@@ -8,13 +8,6 @@ from local_cluster import LocalCluster
 from postgres_server import PostgresServer
 
 
-def pytest_collection_modifyitems(items):
-    test_ids = Path(__file__).with_name("expected_failures.txt").read_text().splitlines()
-    for item in items:
-        if item.nodeid in test_ids:
-            item.add_marker(pytest.mark.xfail(reason="known issue: see expected_failures.txt"))
-
-
 @pytest.fixture
 def start_local_cluster(tmp_path):
     """Returns a function that starts 2 sequencers, 4 verifiers and an observer, with more `cluster up` options."""
