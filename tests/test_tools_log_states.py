@@ -157,8 +157,9 @@ def test_feed_and_import_stop_if_their_blocks_were_pruned_meanwhile(tmp_path):
         assert "retention has pruned" in feed.communicate(timeout=60)[1].splitlines()[-1]
         assert "retention has pruned" in cluster.run_failing_command(*stopped_feed)
         assert "the same rows were imported" in payroll.run_refused_import()
-        for name in ["april", "may"]:
-            assert "pruned" in payroll.run_refused_import(f"--batch={name}"), name
+        report = payroll.run_import("--batch=april")
+        assert report["sent_count"] == 0 and "every row was committed" in report["notice"], report
+        assert "pruned" in payroll.run_refused_import("--batch=may")
         assert payroll.read_paid_amount() == 140
         assert payroll.run_import("--batch=may", "--pay-again")["sent_count"] == 3
 
