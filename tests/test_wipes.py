@@ -222,4 +222,6 @@ def test_lost_range_is_named_and_gates_a_wiped_node_until_it_is_accepted(pruned_
     cluster.wait_for_field(["verifier-2"], "voting")
     cluster.wait_for_field(cluster.node_names, "history_safe")
     assert cluster.run_json("compare")["identical"]
+    backup = cluster.run_json("backup", "verifier-0", "--output=after-loss")
+    assert backup["missing_ranges"] and backup["has_state"] and not backup["may_lack_final_entries"]
     cluster.wipe_until(["verifier-1"], "voting")

@@ -39,6 +39,9 @@ enum Phase {
     State {
         assembly: Box<StateAssembly>,
         start_us: u64,
+        /// The peers that answered the search, and the others that have answered since.
+        searched_peers: BTreeSet<NodeIndex>,
+        returned_peers: BTreeSet<NodeIndex>,
     },
     Window(WindowDownload),
     /// The driver is making the checkpoint durable.
@@ -64,6 +67,8 @@ pub(crate) struct StateSync {
     /// False for one attempt after the common head has failed: while honest verifiers are unreachable, faulty ones
     /// can lower that head to a released state.
     prefers_common_head: bool,
+    /// Whether the last search found no state because the verifiers lag too.
+    is_quorum_behind: bool,
     few_sources_timeout_us: u64,
     /// Every peer that has offered the current target while only a few did.
     few_sources: BTreeSet<NodeIndex>,
@@ -82,6 +87,7 @@ impl StateSync {
             phase,
             failure_count: 0,
             prefers_common_head: true,
+            is_quorum_behind: false,
             few_sources_timeout_us: FEW_SOURCES_TIMEOUT_US,
             few_sources: BTreeSet::new(),
             source_failure_counts: BTreeMap::new(),
@@ -134,9 +140,11 @@ impl StateSync {
             (Phase::State { assembly, .. }, SyncRequest::Chunk { index, .. }) => {
                 assembly.handle_reply(peer, index, reply, requests);
             }
-            (Phase::State { assembly, .. }, SyncRequest::Manifest { .. }) => {
+            (Phase::State { assembly, searched_peers, returned_peers, .. }, SyncRequest::Manifest { .. }) => {
                 if matches!(reply, SyncReply::Manifest(_)) {
                     assembly.target.sources.insert(peer);
+                } else if !searched_peers.contains(&peer) {
+                    returned_peers.insert(peer);
                 }
             }
             (Phase::Window(WindowDownload { download: Some(download), .. }), _) => {
@@ -176,10 +184,11 @@ impl StateSync {
     }
 
     /// A fault that all nodes share, such as a read outage, leaves no peer with a state although every disk is intact.
+    /// After a restore, the newest blocks may exist without their state, and only a replay reaches them.
     fn reload_state(&mut self, resources: &Resources, now_us: u64) {
         let (chain, header) = (&resources.replica.chain, resources.replica.chain.get_head());
-        let is_sufficient =
-            self.min_height <= header.height && chain.get_reader().get_final_header() == header;
+        let max_height = header.height + u64::from(self.is_quorum_behind);
+        let is_sufficient = self.min_height <= max_height && chain.get_reader().get_final_header() == header;
         let Some(load_state) = resources.state_loader.as_ref().filter(|_| is_sufficient) else { return };
         let Ok(Some(certificate)) = chain.get_reader().read_certificate(header.height) else { return };
         // Two states must never coexist.
@@ -209,16 +218,18 @@ impl StateSync {
                 SearchStatus::InProgress => Ok(StepStatus::Waiting),
                 SearchStatus::Failed(peers) => {
                     self.few_sources = peers;
+                    self.is_quorum_behind = search.is_quorum_behind(committee, resources.replica.node);
                     Err(CatchUpError::NoTarget { min_height: self.min_height })
                 }
                 SearchStatus::Found(target, manifest) => {
                     let memory = std::mem::replace(memory, StateMemory::Empty);
                     let assembly = Box::new(StateAssembly::new(resources, target, manifest, memory, now_us)?);
-                    self.phase = Phase::State { assembly, start_us: now_us };
+                    let (searched_peers, returned_peers) = (search.reachable_peers.clone(), BTreeSet::new());
+                    self.phase = Phase::State { assembly, start_us: now_us, searched_peers, returned_peers };
                     Ok(StepStatus::Runnable)
                 }
             },
-            Phase::State { assembly, start_us } => {
+            Phase::State { assembly, start_us, returned_peers, .. } => {
                 assembly.add_received_chunks(&resources.ledger_config, requests)?;
                 if assembly.is_complete() {
                     return Ok(StepStatus::Complete);
@@ -227,9 +238,14 @@ impl StateSync {
                 if target.sources.iter().all(|peer| requests.is_suspended(*peer)) {
                     return Err(CatchUpError::StateUnavailable { height: target.header.height });
                 }
+                // After a partition, correct verifiers may offer a later state, however long the timeout has become.
+                let returned_stake = returned_peers.iter().map(|peer| committee.get_stake(*peer)).sum();
+                let has_new_sources = committee.is_blocking(returned_stake);
+                let timeout_us =
+                    if has_new_sources { FEW_SOURCES_TIMEOUT_US } else { self.few_sources_timeout_us };
                 if !target.has_few_sources(committee) {
                     self.few_sources.clear();
-                } else if now_us < *start_us + self.few_sources_timeout_us {
+                } else if now_us < *start_us + timeout_us {
                     self.few_sources.extend(&target.sources);
                     target.request_more_sources(requests);
                 } else {

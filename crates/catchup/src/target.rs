@@ -90,6 +90,8 @@ pub(crate) struct TargetSearch {
     failure_counts: BTreeMap<NodeIndex, u32>,
     prefers_common_head: bool,
     round_start_us: u64,
+    /// The peers with any reply in either round.
+    pub reachable_peers: BTreeSet<NodeIndex>,
     /// The peers with a usable reply in this round.
     replied_peers: BTreeSet<NodeIndex>,
     offered_heights: BTreeMap<NodeIndex, u64>,
@@ -119,6 +121,7 @@ impl TargetSearch {
             failure_counts,
             prefers_common_head,
             round_start_us: requests.get_now_us(),
+            reachable_peers: BTreeSet::new(),
             replied_peers: BTreeSet::new(),
             offered_heights: BTreeMap::new(),
             heads: BTreeMap::new(),
@@ -134,6 +137,7 @@ impl TargetSearch {
         peer: NodeIndex,
         reply: SyncReply,
     ) -> Result<(), String> {
+        self.reachable_peers.insert(peer);
         match (reply, &self.chosen_head) {
             // Either node may be an epoch behind for a moment. Retired keys must not choose the state.
             (SyncReply::Head { header, .. }, None)
@@ -204,6 +208,12 @@ impl TargetSearch {
         }
         send_to_remaining_peers(requests, request, &self.candidates, &self.replied_peers);
         SearchStatus::InProgress
+    }
+
+    /// Whether a quorum, with `node`, is reachable and offers no head that is high enough.
+    pub fn is_quorum_behind(&self, committee: &Committee, node: NodeIndex) -> bool {
+        let peers = self.reachable_peers.iter().filter(|peer| !self.offered_heights.contains_key(peer));
+        committee.is_quorum(peers.chain([&node]).map(|peer| committee.get_stake(*peer)).sum())
     }
 
     fn choose_height(&self, committee: &Committee) -> Option<u64> {

@@ -8,7 +8,7 @@ use attestlog_config::{ClusterDirectory, load_epoch_chain};
 use attestlog_consensus::Core;
 use attestlog_node::update_epoch_file;
 use attestlog_storage::{
-    BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, read_recovered_state,
+    BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, open_archive, read_recovered_state,
     read_stored_epochs,
 };
 use attestlog_tools::LocalLogs;
@@ -52,9 +52,14 @@ struct NodeSelection {
 
 impl NodeSelection {
     /// `advice` says what to do about an incomplete `source`.
-    fn copy_log(&self, source: &Path, destination: &Path, advice: &str) -> Result<BackupSummary> {
+    fn copy_log(
+        &self,
+        source: &Path,
+        destination: &Path,
+        completeness: Completeness,
+        advice: &str,
+    ) -> Result<BackupSummary> {
         let (epochs, _) = ClusterDirectory::open(&self.dir)?.load_valid_epochs()?;
-        let completeness = if self.allow_gaps { Completeness::AllowGaps } else { Completeness::Whole };
         match copy_log(Arc::new(RealFileSystem), source, destination, &epochs, completeness) {
             Err(error @ StorageError::Incomplete { .. }) => {
                 bail!("{error}. Nothing was copied. {advice}; if no whole log exists, pass --allow-gaps")
@@ -67,8 +72,16 @@ impl NodeSelection {
         ClusterDirectory::open(&self.dir)?.get_data_directory(&self.name)
     }
 
-    fn print_summary(&self, verb: &str, summary: BackupSummary) -> Result<()> {
-        let BackupSummary { first_height, final_height, snapshot_height, missing_ranges } = summary;
+    /// `staleness` says why the copy may lack the newest entries.
+    fn print_summary(&self, verb: &str, summary: BackupSummary, staleness: Option<String>) -> Result<()> {
+        let BackupSummary {
+            first_height,
+            final_height,
+            snapshot_height,
+            missing_ranges,
+            has_state,
+            source_height,
+        } = summary;
         let missing_ranges: Vec<_> =
             missing_ranges.iter().map(|range| [*range.start(), *range.end()]).collect();
         if self.json {
@@ -77,6 +90,9 @@ impl NodeSelection {
                 "height": final_height,
                 "snapshot_height": snapshot_height,
                 "missing_ranges": missing_ranges,
+                "has_state": has_state,
+                "source_height": source_height.unwrap_or(final_height),
+                "may_lack_final_entries": staleness.is_some(),
             }));
         }
         let snapshot =
@@ -85,9 +101,15 @@ impl NodeSelection {
         if first_height > 1 {
             print_line(format!("retention had pruned the heights below {first_height}"))?;
         }
-        missing_ranges
-            .iter()
-            .try_for_each(|[first, last]| print_line(format!("heights {first} to {last} are missing")))
+        let gaps =
+            missing_ranges.iter().map(|[first, last]| format!("heights {first} to {last} are missing"));
+        let truncation = source_height.map(|height| {
+            format!("the source ends at height {height}, but no node can execute its blocks above height {final_height}")
+        });
+        let statelessness = (!has_state).then(|| {
+            "no node can load a state from this copy alone, so another node must have a state or a whole backup".into()
+        });
+        gaps.chain(truncation).chain(statelessness).chain(staleness).try_for_each(print_line)
     }
 }
 
@@ -97,24 +119,32 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
     let genesis = directory.load_genesis()?;
     // A node that replays has no gap, and lacks the newest blocks.
     ensure!(
-        node.allow_gaps || !Core::is_stored_gate_closed(&read_recovered_state(&source, genesis)?),
+        node.allow_gaps || !Core::is_stored_gate_closed(&read_recovered_state(&source, genesis.clone())?),
         "{} has not caught up since its disk was emptied, restored or damaged. Nothing was copied. {advice}; \
          if no whole log exists, pass --allow-gaps",
         node.name
     );
-    if !node.allow_gaps {
+    let check_freshness = || {
         let epochs = load_epoch_chain(&directory.get_genesis_path())?;
         let time_us = attestlog_node::read_cluster_time_us(&directory.get_node_directory(&node.name)).ok();
-        if let Err(cause) =
-            (LocalLogs { directory: &directory, epochs: &epochs }).wait_for_final_entries(&source, time_us)
-        {
-            bail!(
-                "{} may lack final entries: {cause:#}. Nothing was copied. {advice}; --allow-gaps copies what it has",
-                node.name
-            );
-        }
+        (LocalLogs { directory: &directory, epochs: &epochs }).wait_for_final_entries(&source, time_us)
+    };
+    let staleness =
+        check_freshness().err().map(|cause| format!("{} may lack final entries: {cause:#}", node.name));
+    if let Some(staleness) = staleness.as_ref().filter(|_| !node.allow_gaps) {
+        bail!("{staleness}. Nothing was copied. {advice}; --allow-gaps copies what it has");
     }
-    node.print_summary("backed up", node.copy_log(&source, output, advice)?)
+    let find_common_height = |height, timestamp_us| {
+        let log = open_archive(&source, genesis.clone());
+        log.and_then(|log| log.find_last_common_height(height, timestamp_us)).unwrap_or(height)
+    };
+    let losses = directory.load_accepted_losses(&node.name, find_common_height)?;
+    let completeness = match (node.allow_gaps, &losses[..]) {
+        (true, _) => Completeness::AllowGaps,
+        (false, []) => Completeness::Whole,
+        (false, losses) => Completeness::ExceptLosses(losses),
+    };
+    node.print_summary("backed up", node.copy_log(&source, output, completeness, advice)?, staleness)
 }
 
 pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Result<()> {
@@ -132,8 +162,15 @@ pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Resul
     if !directory.get_node_key_path(&node.name).exists() {
         directory.find_member(&epochs, &node.name)?;
     }
-    let summary = node.copy_log(input, &node.get_data_directory()?, "Restore another backup")?;
+    // An archive has no snapshots. It supplies its newest blocks to nodes that have a state.
+    let completeness = match (node.allow_gaps, input.join("snapshots").is_dir()) {
+        (false, _) => Completeness::Whole,
+        (true, false) => Completeness::AllowGaps,
+        (true, true) => Completeness::Executable,
+    };
+    let summary =
+        node.copy_log(input, &node.get_data_directory()?, completeness, "Restore another backup")?;
     // The gateway and the tools need the proofs to find the nodes that joined after the genesis.
     update_epoch_file(&directory, &node.name)?;
-    node.print_summary("restored", summary)
+    node.print_summary("restored", summary, None)
 }

@@ -3,15 +3,20 @@
 //! A backup holds the final blocks and the latest snapshot, and no voting state. Its manifest says
 //! `Restored`, so a node treats it as an amnesiac's disk however it was copied into place.
 
+mod executable;
+
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::holdings::subtract_ranges;
 
+use self::executable::{find_executable_heights, truncate_copy};
 use crate::archive::open_archive_on;
 use crate::catalog::{Catalog, SEGMENT_DIRECTORY, list_segments, list_uncovered_heights};
+use crate::chain::Chain;
 use crate::config::StorageConfig;
 use crate::container::ContainerWriter;
 use crate::epochs::{EPOCH_DIRECTORY, write_proof};
@@ -24,7 +29,8 @@ use crate::reader::LogReader;
 use crate::segment::SegmentWriter;
 use crate::snapshot::{SNAPSHOT_DIRECTORY, SnapshotStore};
 use crate::store::{
-    INCOMPLETE_MANIFEST_NAME, check_directory_is_empty, is_incomplete_copy, read_or_rebuild_manifest,
+    INCOMPLETE_MANIFEST_NAME, check_directory_is_empty, find_last_certified_header, is_incomplete_copy,
+    read_or_rebuild_manifest,
 };
 
 /// Retention can remove a segment between the opening of the source and its copy.
@@ -38,22 +44,34 @@ pub struct BackupSummary {
     pub first_height: u64,
     pub final_height: u64,
     pub snapshot_height: Option<u64>,
-    /// Empty unless [`Completeness::AllowGaps`] was given.
+    /// Empty if [`Completeness::Whole`] was given.
     pub missing_ranges: Vec<RangeInclusive<u64>>,
+    /// Whether a node can rebuild the state of `final_height` from this copy alone.
+    pub has_state: bool,
+    /// The source's final height, if [`Completeness::Executable`] has ended the copy below it.
+    pub source_height: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Completeness {
+pub enum Completeness<'a> {
     /// Every final block that retention has not pruned, and a state from which a node can start.
     Whole,
     /// For a log whose missing or damaged blocks no node holds any more.
     AllowGaps,
+    /// Like `Whole`, except for the heights whose loss the operator has accepted.
+    ExceptLosses(&'a [RangeInclusive<u64>]),
+    /// Like `AllowGaps`. If blocks above the snapshot are lost, the copy ends before them, so that a cluster can start.
+    Executable,
 }
 
-impl Completeness {
+impl Completeness<'_> {
+    fn allows_gaps(self) -> bool {
+        matches!(self, Self::AllowGaps | Self::Executable)
+    }
+
     /// Returns whether the copy continues without the data that `error` affects.
     fn skips_error(self, error: &StorageError) -> bool {
-        self == Self::AllowGaps && error.is_damage()
+        self.allows_gaps() && error.is_damage()
     }
 }
 
@@ -83,13 +101,12 @@ pub fn copy_log(
     let directory = Directory::new(file_system.clone(), source_directory);
     let open_source = || match open_archive_on(file_system.clone(), source_directory, genesis.clone()) {
         Err(error) if completeness.skips_error(&error) => open_damaged_log(directory.clone(), genesis),
-        Err(StorageError::NoLog { .. })
-            if completeness == Completeness::AllowGaps && !is_incomplete_copy(&directory)? =>
-        {
+        Err(StorageError::NoLog { .. }) if completeness.allows_gaps() && !is_incomplete_copy(&directory)? => {
             open_damaged_log(directory.clone(), genesis)
         }
         result => result,
     };
+    let open_source = || open_source().and_then(include_last_segments);
     let mut source = open_source()?;
     let destination = Directory::new(file_system.clone(), destination_directory);
     destination.create()?;
@@ -119,6 +136,19 @@ pub fn copy_log(
     }
 }
 
+/// An archive's manifest follows its segments, and stays below a hole. The blocks above it are final all the same.
+fn include_last_segments(source: LogReader) -> Result<LogReader> {
+    let log = &source.log;
+    if source.get_stored_height() > source.get_final_height()
+        && log.directory.join(JOURNAL_DIRECTORY).list_files()?.is_empty()
+        && let Some(last) = find_last_certified_header(&log.segment_directory, &log.genesis)?
+        && last.header.height > source.get_final_height()
+    {
+        log.state.write().chain = Chain::new(&log.genesis, Some(last));
+    }
+    Ok(source)
+}
+
 /// Opens a log whose manifest is damaged or missing.
 fn open_damaged_log(directory: Directory, genesis: &Arc<Genesis>) -> Result<LogReader> {
     let (manifest, _) = read_or_rebuild_manifest(&directory, genesis)?;
@@ -143,18 +173,29 @@ fn copy_files(
     let mut snapshot = source_snapshots.open_latest(final_height)?;
     let snapshot_height = snapshot.as_ref().map(|snapshot| snapshot.get_header().height);
     let check_summary = |missing_ranges| {
-        let summary = BackupSummary { first_height, final_height, snapshot_height, missing_ranges };
-        match summary.find_defect().filter(|_| completeness == Completeness::Whole) {
+        let (has_state, source_height) = (true, None);
+        let summary = BackupSummary {
+            first_height,
+            final_height,
+            snapshot_height,
+            missing_ranges,
+            has_state,
+            source_height,
+        };
+        match summary.find_defect(completeness) {
             Some(reason) => Err(StorageError::Incomplete { path: source.log.directory.path.clone(), reason }),
             None => Ok(summary),
         }
     };
     check_summary(source.list_missing_ranges())?;
-    let epochs = source.select_final_epochs(known_epochs)?;
+    source.select_final_epochs(known_epochs)?;
 
     // A node would take log files without any manifest for a damaged disk, and start from them.
-    ContainerWriter::create(destination, MANIFEST_NAME, source.log.genesis.get_cluster_id())?
-        .commit(INCOMPLETE_MANIFEST_NAME, &create_manifest(source))?;
+    let write_manifest = || {
+        ContainerWriter::create(destination, MANIFEST_NAME, source.log.genesis.get_cluster_id())?
+            .commit(INCOMPLETE_MANIFEST_NAME, &create_manifest(source))
+    };
+    write_manifest()?;
     let (segments, snapshots) = (destination.join(SEGMENT_DIRECTORY), destination.join(SNAPSHOT_DIRECTORY));
     segments.create()?;
     snapshots.create()?;
@@ -165,17 +206,34 @@ fn copy_files(
     // The source's node may have pruned or repaired a segment meanwhile, so only the copy tells what it holds.
     let copied_ranges = list_segments(&segments)?.current;
     let mut summary = check_summary(list_uncovered_heights(first_height..=final_height, &copied_ranges))?;
+    let mut snapshot_header = None;
     while let Some(candidate) = snapshot.take() {
-        let height = candidate.get_header().height;
+        let header = *candidate.get_header();
+        let height = header.height;
         match candidate.copy_to(&snapshots) {
             Err(error) if completeness.skips_error(&error) && height > 0 => {
                 tracing::error!("skipping a snapshot: {error}");
                 snapshot = source_snapshots.open_latest(height - 1)?;
                 summary.snapshot_height = snapshot.as_ref().map(|older| older.get_header().height);
             }
-            result => result?,
+            result => snapshot_header = result.map(|()| Some(header))?,
         }
     }
+    let executable_heights =
+        find_executable_heights(&source.log.genesis, &copied_ranges, snapshot_header.as_ref());
+    summary.has_state = executable_heights.contains(&final_height);
+    if !summary.has_state
+        && completeness == Completeness::Executable
+        && let Some(height) = truncate_copy(source, &segments, executable_heights)?
+    {
+        write_manifest()?;
+        (summary.final_height, summary.source_height, summary.has_state) = (height, Some(final_height), true);
+    }
+    if !summary.has_state && matches!(completeness, Completeness::ExceptLosses(_)) {
+        let reason = "it has no snapshot whose id window and later blocks are whole".into();
+        return Err(StorageError::Incomplete { path: source.log.directory.path.clone(), reason });
+    }
+    let epochs = source.select_final_epochs(known_epochs)?;
     epochs.get_proofs(0).iter().try_for_each(|proof| write_proof(destination, proof))?;
     destination.rename_file(INCOMPLETE_MANIFEST_NAME, MANIFEST_NAME)?;
     destination.sync()?;
@@ -214,11 +272,17 @@ fn copy_intact_blocks(source: &LogReader, heights: RangeInclusive<u64>, director
 }
 
 impl BackupSummary {
-    fn find_defect(&self) -> Option<String> {
+    fn find_defect(&self, completeness: Completeness) -> Option<String> {
+        let lost_ranges = match completeness {
+            Completeness::Whole => &[],
+            Completeness::ExceptLosses(ranges) => ranges,
+            Completeness::AllowGaps | Completeness::Executable => return None,
+        };
+        let missing_ranges = subtract_ranges(self.missing_ranges.clone(), lost_ranges.to_vec());
         if self.final_height == 0 {
             Some("it holds no final block".into())
-        } else if !self.missing_ranges.is_empty() {
-            Some(format!("it lacks {}", format_heights(&self.missing_ranges)))
+        } else if !missing_ranges.is_empty() {
+            Some(format!("it lacks {}", format_heights(&missing_ranges)))
         } else if self.first_height > 1
             && self.snapshot_height.is_none_or(|height| height < self.first_height)
         {
@@ -266,6 +330,7 @@ fn create_manifest(source: &LogReader) -> Manifest {
     let state = source.log.state.read();
     let journal_checkpoints = state.chain.iter_final_from(|_| true).filter(|entry| entry.source.is_none());
     let mut checkpoints = state.checkpoints.clone();
+    checkpoints.retain(|checkpoint| checkpoint.header.height <= state.chain.get_tip().header.height);
     checkpoints.extend(journal_checkpoints.filter_map(|entry| entry.to_certified_header()));
     Manifest {
         sealed: state.chain.get_tip().to_certified_header(),

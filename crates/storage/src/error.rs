@@ -60,6 +60,10 @@ impl StorageError {
         matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::NotFound)
     }
 
+    pub(crate) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::StorageFull)
+    }
+
     /// Whether stored bytes are wrong or unreadable, as opposed to a failure such as a full disk.
     pub fn is_damage(&self) -> bool {
         match self {

@@ -34,6 +34,13 @@ impl LogReader {
         self.get_final_header().height
     }
 
+    /// Like [`Self::get_final_height`], but also counts the segments above it, which an archive may have.
+    pub fn get_stored_height(&self) -> u64 {
+        let state = self.log.state.read();
+        let sealed_height = state.catalog.get_ranges().last().map_or(0, |range| range.last_height);
+        sealed_height.max(state.chain.get_tip().header.height)
+    }
+
     pub fn get_final_header(&self) -> Header {
         self.log.state.read().chain.get_tip().header
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use attestlog_types::manifest::TablesManifest;
 use attestlog_types::state::{StateChunk, StateManifest};
-use attestlog_types::{DecodeError, Hash, Header};
+use attestlog_types::{DecodeError, Genesis, Hash, Header, TransferId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -54,6 +54,12 @@ impl BorshDeserialize for SnapshotFooter {
 
 impl Footer for SnapshotFooter {
     const MAGIC: [u8; 8] = *b"ATLGSNAP";
+}
+
+/// Returns the time from which a node needs every block to start from the state of `header`.
+pub(crate) fn compute_window_start_us(genesis: &Genesis, header: &Header) -> u64 {
+    let oldest_id_ms = *genesis.get_admitted_id_times(header.timestamp_us).start();
+    *genesis.get_id_window_us(&TransferId::new(oldest_id_ms, 0)).start()
 }
 
 fn format_file_name(height: u64) -> String {

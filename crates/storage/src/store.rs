@@ -63,6 +63,21 @@ pub fn open_store(
     config: StorageConfig,
 ) -> Result<Store> {
     let directory = Directory::new(file_system, path);
+    match open_directory(directory.clone(), genesis.clone(), config.clone(), false) {
+        Err(error) if error.is_disk_full() && config.retention.is_some() => {
+            tracing::warn!("pruning before the start: {error}");
+            open_directory(directory, genesis, config, true)
+        }
+        result => result,
+    }
+}
+
+fn open_directory(
+    directory: Directory,
+    genesis: Arc<Genesis>,
+    config: StorageConfig,
+    prunes_first: bool,
+) -> Result<Store> {
     directory.create()?;
     let lock = directory.lock()?;
     let (mut manifest, is_manifest_lost) = load_manifest(&directory, &genesis)?;
@@ -79,12 +94,19 @@ pub fn open_store(
     replay.apply_watermark(config.watermark.as_ref(), &genesis)?;
     let segments = clean_directory(&directory)?;
     let files =
-        Arc::new(JournalFiles::new(journal_directory.clone(), config.journal_file_bytes, &mut replay)?);
+        Arc::new(JournalFiles::new(journal_directory.clone(), config.journal_file_bytes, &mut replay));
 
     let journal_end = replay.get_journal_end();
     let mut state = LogState::new(replay.chain, &segments, &manifest);
     state.apply_retention(config.retention.as_ref(), replay.carried.condition.into());
     let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
+    let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
+    // Pruning writes the manifest, whose loss is evidence that the journal has yet to record.
+    if prunes_first && !is_manifest_lost {
+        let reader = LogReader { log: log.clone() };
+        Maintenance::new(reader, files.clone(), snapshots.clone(), manifest.clone(), config.clone())?
+            .prune_all()?;
+    }
     let writer = JournalWriter::start(log.clone(), files.clone(), journal_end)?;
     // The journal now records the disk's condition, so the evidence of damage may go.
     replay.corrupt_file_names.iter().try_for_each(|name| journal_directory.remove_file(name))?;
@@ -100,7 +122,6 @@ pub fn open_store(
     manifest.pruned_height = pruned_height;
 
     let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;
-    let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
     let reader = LogReader { log };
     let maintenance = Maintenance::new(reader.clone(), files, snapshots.clone(), manifest, config)?;
     Ok(Store { writer, reader, maintenance, snapshots, recovered })
@@ -165,7 +186,10 @@ pub(crate) fn read_or_rebuild_manifest(directory: &Directory, genesis: &Genesis)
 }
 
 /// Returns the end of the last segment that is readable and ends with a certificate.
-fn find_last_certified_header(directory: &Directory, genesis: &Genesis) -> Result<Option<CertifiedHeader>> {
+pub(crate) fn find_last_certified_header(
+    directory: &Directory,
+    genesis: &Genesis,
+) -> Result<Option<CertifiedHeader>> {
     for range in list_segments(directory)?.current.into_iter().rev() {
         let file = SegmentFile::open(directory, range, OpenMode::Read, genesis.get_cluster_id());
         let frame = match file.and_then(|file| file.read_headers(file.get_frame_count() - 1)) {

@@ -9,7 +9,6 @@ import socket
 from case_support import IS_CONTROL, run_case
 from storage_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NODE = "verifier-0"
 START_COUNT = 25
 # docs/storage.md: the last 10 s of traffic, and up to 192 MiB of spare files.

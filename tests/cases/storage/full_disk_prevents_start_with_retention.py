@@ -11,7 +11,6 @@ import subprocess
 from case_support import IS_CONTROL, poll_until, run_case
 from storage_support import FREQUENT_SNAPSHOTS, PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["root"]
 NODE = "verifier-0"
 CLONE_NEWNS = 0x20000

@@ -10,7 +10,6 @@ import time
 from case_support import BASE_PORT, IS_CONTROL, run_case, wait_until
 from storage_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NODE, SLOW_PEER = "verifier-3", "verifier-0"
 UNUSED_PORT = BASE_PORT + 22
 MAX_SECONDS = 15

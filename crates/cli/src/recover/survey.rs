@@ -191,7 +191,8 @@ impl<'a> Survey<'a> {
             && let Some(archive) =
                 ignore_absent_log(open_archive(&directory.get_path().join(path), genesis.clone()))?
         {
-            self.archive_heights.insert(name.clone(), archive.get_final_height());
+            let height = self.archive_heights.entry(name.clone()).or_default();
+            *height = archive.get_stored_height().max(*height);
         }
         Ok(())
     }

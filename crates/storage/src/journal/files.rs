@@ -52,8 +52,8 @@ pub(crate) struct JournalFiles {
 }
 
 impl JournalFiles {
-    /// Takes over the files of `replay`, and makes sure that a whole spare file is ready.
-    pub fn new(directory: Directory, file_bytes: u64, replay: &mut Replay) -> Result<Self> {
+    /// Takes over the files of `replay`.
+    pub fn new(directory: Directory, file_bytes: u64, replay: &mut Replay) -> Self {
         let pool = Pool {
             closed: std::mem::take(&mut replay.live_files),
             spares: std::mem::take(&mut replay.spare_files),
@@ -61,11 +61,14 @@ impl JournalFiles {
             mean_batch_bytes: 0,
         };
         let file_bytes = file_bytes.max(1).next_multiple_of(PAGE_BYTES as u64);
-        let files = Self { directory, file_bytes, pool: Mutex::new(pool) };
-        while files.prepare_spare(file_bytes)? > 0 {}
+        Self { directory, file_bytes, pool: Mutex::new(pool) }
+    }
+
+    /// Makes sure that a whole spare file is ready.
+    pub(super) fn prepare_first_spare(&self) -> Result<()> {
+        while self.prepare_spare(self.file_bytes)? > 0 {}
         // A killed process may have left a file whose directory entry is not durable.
-        files.directory.sync()?;
-        Ok(files)
+        self.directory.sync()
     }
 
     /// Takes the longest spare file, which may be only partly zeroed.
@@ -73,6 +76,11 @@ impl JournalFiles {
         let spares = &mut self.pool.lock().spares;
         let index = (0..spares.len()).max_by_key(|index| spares[*index].length)?;
         Some(spares.remove(index))
+    }
+
+    /// Takes back a closed file, for the writer to continue.
+    pub(super) fn take_closed_file(&self, sequence: u32) -> Option<JournalFile> {
+        self.pool.lock().closed.remove(&sequence).map(|live| live.file)
     }
 
     pub(super) fn record_roll(&self, closed: Option<(u32, LiveFile)>, durable_sequence: u32) {

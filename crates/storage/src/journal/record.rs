@@ -18,7 +18,7 @@ const FINALITY_TAG: u8 = 3;
 const CHECKPOINT_TAG: u8 = 4;
 
 /// What each journal file takes over from the previous one, so that older files can be recycled.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CarriedState {
     pub condition: Condition,
     pub safety: BTreeMap<u8, Bytes>,

@@ -61,6 +61,8 @@ pub(crate) struct Replay {
     /// A corrupt sector in unused space. It loses nothing, but an audit reports it.
     pub unused_space_damage: Option<Damage>,
     pub(super) last_file: Option<FileEnd>,
+    /// See `FileScan::find_lone_start`. It is of `last_file`.
+    pub(super) lone_start: Option<(CarriedState, u32)>,
     /// Above every sequence number on the disk, also those of torn writes.
     pub(super) next_sequence: u32,
     pub(super) watermark: Option<Watermark>,
@@ -94,6 +96,7 @@ pub(crate) fn replay_journal(
         new_damage: None,
         unused_space_damage: None,
         last_file: None,
+        lone_start: None,
         next_sequence: last_sequence + 1,
         watermark: None,
         live_files: BTreeMap::new(),
@@ -207,7 +210,7 @@ impl Replay {
             let damage = self.create_damage(path, reason).with_corrupt_sector(scan, damaged_sector);
             self.file_damage.entry(end.sequence).or_insert((end.batch_count, damage));
         }
-        self.last_file = Some(end);
+        (self.last_file, self.lone_start) = (Some(end), scan.find_lone_start());
         height_before.max(self.apply_batches(scan, after_damage))
     }
 

@@ -7,7 +7,7 @@ use attestlog_types::Hash;
 use bytes::Bytes;
 
 use super::Location;
-use super::record::{FileStart, StoredRecord, decode_payload, peek_origin};
+use super::record::{CarriedState, FileStart, StoredRecord, decode_payload, peek_origin};
 use super::sector::{BatchId, SECTORS_PER_PAGE, Sector, decode_sector};
 use crate::chain::BlockSource;
 use crate::container::check_origin;
@@ -43,6 +43,8 @@ pub(super) struct FileScan {
     pub first_damaged_sector: Option<u32>,
     /// Every corrupt sector, also in the unused part of the file.
     pub corrupt_sectors: Vec<u32>,
+    /// Whether sectors of an incomplete batch follow the last intact one.
+    has_torn_batch: bool,
 }
 
 impl FileScan {
@@ -51,6 +53,15 @@ impl FileScan {
             StoredRecord::FileStart(start) => Some(start),
             _ => None,
         }
+    }
+
+    /// Returns the start's state and the sector after it, if nothing else was ever written in this use of the file.
+    pub fn find_lone_start(&self) -> Option<(CarriedState, u32)> {
+        let [batch] = &self.batches[..] else { return None };
+        let is_clean =
+            !self.has_torn_batch && self.first_damaged_sector.is_none() && self.corrupt_sectors.is_empty();
+        let start = self.get_start().filter(|_| is_clean && batch.records.len() == 1)?;
+        Some((start.carried.clone(), batch.id.get_end_sector()))
     }
 
     pub fn is_first_page_corrupt(&self) -> bool {
@@ -110,6 +121,7 @@ impl Scanner {
             batches: Vec::new(),
             first_damaged_sector: None,
             corrupt_sectors: Vec::new(),
+            has_torn_batch: false,
         };
         Self {
             scan,
@@ -144,7 +156,7 @@ impl Scanner {
                 }
             }
         }
-        self.scan.length = length;
+        (self.scan.length, self.scan.has_torn_batch) = (length, self.open_batch.is_some());
         self.check_tail();
         Ok(self.scan)
     }

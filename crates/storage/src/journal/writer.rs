@@ -78,12 +78,17 @@ pub(crate) struct JournalEnd {
     carried: CarriedState,
     last_file: Option<FileEnd>,
     next_sequence: u32,
+    /// The next sector of `last_file`, if that holds only a start record which is still true.
+    unused_sector: Option<u32>,
     watermark: Option<Watermark>,
 }
 
 impl Replay {
     pub fn get_journal_end(&mut self) -> JournalEnd {
+        let is_newest = self.last_file.is_some_and(|last| last.sequence + 1 == self.next_sequence);
+        let lone_start = self.lone_start.take().filter(|(carried, _)| is_newest && *carried == self.carried);
         JournalEnd {
+            unused_sector: lone_start.map(|(_, sector)| sector),
             carried: self.carried.clone(),
             last_file: self.last_file,
             next_sequence: self.next_sequence,
@@ -94,13 +99,20 @@ impl Replay {
 
 impl JournalWriter {
     /// Starts a new file, since the old one may hold sectors of a torn batch beyond its end. Its first
-    /// batch makes the disk's condition durable.
+    /// batch makes the disk's condition durable. The file of a start that wrote nothing else is continued, or each
+    /// failed start would take up one more.
     pub(crate) fn start(log: Arc<Log>, files: Arc<JournalFiles>, end: JournalEnd) -> Result<Self> {
-        let spare = files.take_spare().expect("JournalFiles::new prepares a spare file");
+        files.prepare_first_spare()?;
+        let continued = end.last_file.zip(end.unused_sector).and_then(|(end, next_sector)| {
+            Some(OpenFile { file: files.take_closed_file(end.sequence)?, end, next_sector, max_height: 0 })
+        });
+        let open_spare =
+            || OpenFile::new(files.take_spare().expect("a spare file is ready"), end.next_sequence);
+        let current = continued.unwrap_or_else(open_spare);
         let mut writer = Self {
             log,
             files,
-            current: OpenFile::new(spare, end.next_sequence),
+            current,
             carried: end.carried,
             pending: PendingBatch::default(),
             buffer: AlignedBuffer::default(),
@@ -108,8 +120,10 @@ impl JournalWriter {
             is_poisoned: false,
             version: 0,
         };
-        writer.write_pending(&writer.create_file_start(end.last_file))?;
-        writer.files.record_roll(None, end.next_sequence);
+        if writer.current.next_sector == 0 {
+            writer.write_pending(&writer.create_file_start(end.last_file))?;
+        }
+        writer.files.record_roll(None, writer.current.end.sequence);
         Ok(writer)
     }
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 pub(crate) use archive_directory::ArchiveSegments;
 use attestlog_types::{Certificate, EncodedBlock};
 use parking_lot::Mutex;
+pub(crate) use quarantine::QUARANTINE_SUFFIX;
 use rayon::ThreadPool;
 
 use crate::config::StorageConfig;
@@ -232,6 +233,12 @@ impl Maintenance {
     /// has replaced, and its blocks would make the archive useless for the current one.
     pub fn delay_archiving(&self) {
         self.tasks.lock().pruner.min_final_height = self.reader.get_final_height() + 1;
+    }
+
+    /// Prunes every expired segment now, without pacing.
+    pub(crate) fn prune_all(&self) -> Result<()> {
+        let tasks = &mut *self.tasks.lock();
+        tasks.pruner.prune_all(&mut tasks.context)
     }
 
     /// Seals every synced final block now, without pacing.

@@ -1,12 +1,11 @@
 //! Retention: removes the oldest segments, after copying them to the archive directory if there is one.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use attestlog_types::Header;
 use attestlog_types::holdings::subtract_ranges;
-use attestlog_types::{Header, TransferId};
 
 use super::archive_directory::ArchiveDirectory;
 use super::{Context, compute_delay};
@@ -15,6 +14,7 @@ use crate::config::RetentionConfig;
 use crate::error::{Result, StorageError, format_heights};
 use crate::manifest::{Condition, Manifest};
 use crate::segment::SectionCursor;
+use crate::snapshot::compute_window_start_us;
 
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The backfill of an archive's hole is retried during `max_age` divided by this, because a holder may return.
@@ -99,6 +99,12 @@ impl Pruner {
         Ok(Duration::ZERO)
     }
 
+    /// Ends at the first segment that cannot be removed.
+    pub fn prune_all(&mut self, context: &mut Context) -> Result<()> {
+        while self.run_step(context)?.is_zero() || self.copy.is_some() {}
+        Ok(())
+    }
+
     pub fn is_due_for_archive(&self, context: &Context, header: &Header) -> bool {
         self.archive.is_some() && Some(header.timestamp_us) < context.log.state.read().compute_expiry_us()
     }
@@ -180,9 +186,7 @@ fn list_expired_segments(context: &Context, retention: &RetentionConfig) -> Resu
     else {
         return Ok(Vec::new());
     };
-    let genesis = &context.log.genesis;
-    let oldest_id_ms = *genesis.get_admitted_id_times(snapshot.get_header().timestamp_us).start();
-    let window_start_us = *genesis.get_id_window_us(&TransferId::new(oldest_id_ms, 0)).start();
+    let window_start_us = compute_window_start_us(&context.log.genesis, snapshot.get_header());
     // Only a block at or before the window's start proves to recovery that the window is whole.
     let unneeded = pairs.into_iter().take_while(|(_, next)| next.range.first_timestamp_us <= window_start_us);
     Ok(unneeded.map(|(segment, _)| segment).collect())
@@ -227,7 +231,7 @@ fn remove_segment(context: &mut Context, segment: Segment, pruned_height: u64) -
     // The manifest comes first, or a crash would make the backfill fetch the segment again. On a full disk
     // it has no room before the removal.
     let is_disk_full = match context.write_manifest(manifest.clone()) {
-        Err(StorageError::Io { error, .. }) if error.kind() == ErrorKind::StorageFull => true,
+        Err(error) if error.is_disk_full() => true,
         result => result.map(|()| false)?,
     };
     context.manifest.pruned_height = pruned_height;

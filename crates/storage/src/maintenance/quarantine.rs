@@ -12,7 +12,7 @@ use crate::error::{Result, StorageError};
 use crate::file_system::OpenMode;
 use crate::segment::SegmentFile;
 
-pub(super) const QUARANTINE_SUFFIX: &str = ".damaged";
+pub(crate) const QUARANTINE_SUFFIX: &str = ".damaged";
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 

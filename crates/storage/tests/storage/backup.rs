@@ -22,6 +22,8 @@ fn restored_backup_holds_the_log_and_no_vote() {
     write_snapshot(&store, 25).unwrap();
     append_final_blocks(&mut store, 31..=40).unwrap();
     let expected = BackupSummary {
+        has_state: true,
+        source_height: None,
         first_height: 1,
         final_height: 40,
         snapshot_height: Some(25),
@@ -243,4 +245,49 @@ fn restore_with_gaps_copies_every_readable_block_whichever_file_is_damaged() {
             }
         }
     }
+}
+
+fn copy_with(disk: &Disk, from: &str, to: &str, completeness: Completeness) -> Result<BackupSummary> {
+    let (file_system, epochs) = (Arc::new(disk.file_system.clone()), EpochChain::new(get_genesis()));
+    copy_log(file_system, Path::new(from), Path::new(to), &epochs, completeness)
+}
+
+#[test]
+fn restore_of_a_damaged_backup_ends_where_its_state_does_or_says_that_it_has_none() {
+    let original = create_pruning_disk(None);
+    let store = original.open_store().unwrap();
+    write_snapshot(&store, 150).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    original.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+    drop(store);
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (path, length) in original.file_system.list_all_files() {
+        for offset in (0..length).step_by(700).filter(|_| path.starts_with("/backup/segments")) {
+            let disk = original.copy();
+            disk.list_files("").iter().for_each(|path| disk.file_system.remove_file(path).unwrap());
+            disk.file_system.flip_bit(&path, 8 * offset).unwrap();
+            let summary = copy_with(&disk, "/backup", DATA_DIRECTORY, Completeness::Executable).unwrap();
+            let (reader, height) = (disk.open_store().unwrap().reader, summary.final_height);
+            assert_eq!((reader.get_final_height(), reader.get_stored_height()), (height, height));
+            assert_eq!(summary.source_height, Some(200).filter(|_| height < 200));
+            let is_executable = height >= 150 && (140..=height).all(|it| reader.read_block(it).is_ok());
+            assert!(is_executable || !summary.has_state, "{path:?} at {offset}: {summary:?}");
+            outcomes.insert((summary.has_state, height < 200));
+        }
+    }
+    assert!(outcomes.contains(&(true, true)) && !outcomes.contains(&(false, true)), "{outcomes:?}");
+}
+
+#[test]
+fn backup_may_lack_exactly_the_accepted_losses_if_it_has_a_state() {
+    let disk = Disk::new_empty(1);
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&[create_checkpoint(200)]).unwrap();
+    store.writer.sync().unwrap();
+    import_blocks(&store, 50..=200).unwrap();
+    let back_up = |losses| copy_with(&disk, DATA_DIRECTORY, "/backup", Completeness::ExceptLosses(&[losses]));
+    assert_incomplete(back_up(1..=49), "no snapshot");
+    write_snapshot(&store, 200).unwrap();
+    assert_incomplete(back_up(1..=40), "heights 41 to 49");
+    assert_eq!(back_up(1..=49).unwrap().missing_ranges, [1..=49]);
 }

@@ -200,3 +200,18 @@ fn locked_used_or_foreign_directory_is_refused() {
     disk.file_system.flip_bit(&path.join("manifest"), 0).unwrap();
     assert!(matches!(open_as_other(), Err(StorageError::WrongCluster { .. })));
 }
+
+#[test]
+fn starts_that_write_nothing_share_one_file() {
+    let disk = Disk::new_initialized(1);
+    let mut store = disk.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=3).unwrap();
+    for _ in 0..20 {
+        store = disk.restart(store, CrashMode::TearUnsynced);
+    }
+    assert_eq!(disk.list_files(".journal").len(), 3);
+    append_final_blocks(&mut store, 4..=6).unwrap();
+    let store = disk.restart(store, CrashMode::DropUnsynced);
+    assert_eq!((store.recovered.disk, get_voted_height(&store)), (DiskCondition::Intact, 6));
+    assert_holds_blocks(&store.reader, 1..=6);
+}
