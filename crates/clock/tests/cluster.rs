@@ -485,3 +485,36 @@ fn node_without_an_anchor_offers_clients_only_an_estimate_that_a_quorum_gave() {
     cluster.run_for(SECOND);
     assert!(has_time(&cluster) && cluster.get_error_us(0).abs() < 20 * MS);
 }
+
+/// Known issue: a verifier cannot tell a step that it missed, and with liars such verifiers are a quorum.
+#[test]
+#[should_panic(expected = "the second step was followed")]
+fn quorum_of_liars_and_verifiers_that_rebooted_during_a_step_cannot_add_another() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.machines[..2].iter_mut().for_each(|machine| machine.is_up = false);
+    cluster.set_wall_errors(0..8, 20 * SECOND);
+    cluster.run_for(3 * SECOND);
+    // The third is new, and has no stored budget.
+    let (genesis, committee) = (cluster.keys.genesis.clone(), cluster.keys.committee.clone());
+    cluster.machines[2].clock =
+        NodeClock::new(&genesis, committee, 2, Default::default(), cluster.read_clocks(2));
+    for node in 0..2 {
+        cluster.machines[node].is_up = true;
+        cluster.restart_node(node, true);
+    }
+    cluster.run_for(SECOND);
+    cluster.machines[3..5].iter_mut().for_each(|machine| machine.lie_us = Some(20 * SECOND));
+    cluster.set_wall_errors(0..8, 40 * SECOND);
+    assert!(cluster.run_for(5 * SECOND) < 21 * SECOND, "the second step was followed");
+}
+
+/// Known limit: every node reads the same clocks as after a wrong forward step, which must not be followed.
+#[test]
+#[should_panic(expected = "the time stays behind")]
+fn long_pause_of_every_machine_needs_no_operator() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    cluster.pause_machines(&[0, 1, 2, 3, 4], 600 * SECOND);
+    cluster.set_wall_errors(0..5, 0);
+    cluster.run_for(60 * SECOND);
+    assert!(cluster.get_error_us(0).abs() < SECOND, "the time stays behind");
+}

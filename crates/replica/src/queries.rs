@@ -301,9 +301,9 @@ impl Replica {
                 QueryError::Unavailable(format!("height {height} is not backfilled yet"))
             }
             // A node whose retention was removed looks for the pruned blocks, although no peer may have them.
-            StorageError::NotHeld { height } => {
-                QueryError::Pruned(format!("height {height} is missing, and no peer stores it"))
-            }
+            StorageError::NotHeld { height } => QueryError::Pruned(format!(
+                "height {height} is missing: an earlier retention has pruned it, or it is lost"
+            )),
             error => QueryError::Unavailable(error.to_string()),
         }
     }

@@ -59,6 +59,21 @@ pub(crate) fn write_proof(log_directory: &Directory, proof: &EpochProof) -> Resu
     writer.commit(&format_file_name(proof.boundary.epoch), proof)
 }
 
+/// Makes `epochs` the only proofs in `log_directory`, in place of any of a replaced log.
+pub(crate) fn replace_proofs(log_directory: &Directory, epochs: &EpochChain) -> Result<()> {
+    let (directory, stored) =
+        (log_directory.join(EPOCH_DIRECTORY), read_epochs(log_directory, epochs.get_genesis().clone()));
+    let proofs = epochs.get_proofs(0);
+    let pairs = proofs.iter().zip(stored.get_proofs(0));
+    let shared_count = pairs.take_while(|(proof, other)| proof.boundary == other.boundary).count();
+    let stale_epochs = shared_count as u64..stored.get_latest().epoch;
+    if !stale_epochs.is_empty() {
+        stale_epochs.rev().try_for_each(|epoch| directory.remove_file(&format_file_name(epoch)))?;
+        directory.sync()?;
+    }
+    proofs[shared_count..].iter().try_for_each(|proof| write_proof(log_directory, proof))
+}
+
 impl Log {
     /// Makes `proof` durable, unless it is stored already.
     pub fn store_epoch_proof(&self, proof: &Arc<EpochProof>) -> Result<()> {

@@ -42,6 +42,8 @@ def find_faults():
             cluster.run_command("recover", name, "--accept-risk", "--last-view=60")
         for name in [*cluster.nodes, "gateway"]:
             cluster.start_process(name)
+        # The pruned blocks had no other copy.
+        cluster.run_command("accept-loss", "--force", f"--heights=1-{summary['first_height'] - 1}")
         if not poll_until(lambda: cluster.is_ready("gateway"), 60):
             return [f"the restored cluster does not start: {cluster.get_status(NODE).get('problem')}"]
         status = cluster.get_transfer_status(payment["id"])

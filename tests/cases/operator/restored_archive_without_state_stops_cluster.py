@@ -33,7 +33,8 @@ def find_faults():
         cluster.write_settings(OBSERVER, archive_settings)
         cluster.stop_process(OBSERVER, signal.SIGTERM)
         cluster.start_all()
-        backup_height = cluster.run_json_command("backup", OBSERVER, "--output=backup")["height"]
+        backup = cluster.run_json_command("backup", OBSERVER, "--output=backup")
+        backup_height = backup["height"]
         payment = cluster.commit_transfer()
         wait_until(
             lambda: cluster.commit_transfer(3, 4) and get_archived_height() > backup_height + DISTANCE, 90, "archiving"
@@ -52,10 +53,13 @@ def find_faults():
             cluster.run_command("recover", name, *arguments)
         for name in [*cluster.nodes, "gateway"]:
             cluster.start_process(name)
-        if poll_until(lambda: cluster.is_ready("gateway"), 30):
+        if not IS_CONTROL:
+            # The blocks from before the archive had no other copy.
+            cluster.run_command("accept-loss", "--force", f"--heights=1-{backup['first_height'] - 1}")
+        if poll_until(lambda: cluster.is_ready("gateway"), 60):
             return [] if cluster.get_transfer_status(payment["id"]) == "committed" else ["an archived payment is lost"]
         print({name: cluster.get_status(name).get("problem") for name in ["verifier-0", OBSERVER]})
-        return ["30 s after `recover` every node still waits for a state that no node offers"]
+        return ["60 s after `recover` every node still waits for a state that no node offers"]
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::{Context, DAMAGE_PAUSE, compute_delay, compute_listing_interval};
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, coalesce_ranges, list_segments};
 use crate::container::{ContainerReader, ContainerWriter, Footer};
-use crate::epochs::{read_epochs, write_proof};
+use crate::epochs::replace_proofs;
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
@@ -201,7 +201,7 @@ impl ArchiveDirectory {
         Ok(())
     }
 
-    /// Records a durable copy of a segment of the log.
+    /// Records a durable copy of a segment of the log, and stores the epoch proofs up to it.
     pub fn add_segment(&mut self, context: &Context, added: HeldRange) -> Result<()> {
         self.failures.remove(&added.get_heights().into_inner());
         let contains = |outer: &HeldRange, inner: &HeldRange| {
@@ -212,7 +212,16 @@ impl ArchiveDirectory {
             ranges.retain(|range| !contains(&added, range));
             ranges.insert(ranges.partition_point(|range| range.first_height < added.first_height), added);
         }
-        self.compare_with_log(context)
+        self.compare_with_log(context)?;
+        if self.segments.ranges.last().is_some_and(|last| last.last_height == added.last_height) {
+            // A restore can replace a later proof and leave every archived block valid.
+            let mut epochs = context.reader.get_epochs();
+            let proof_count =
+                epochs.get_proofs(0).partition_point(|it| it.boundary.height <= added.last_height);
+            epochs.truncate_epochs(proof_count as u64);
+            replace_proofs(&self.directory, &epochs)?;
+        }
+        Ok(())
     }
 
     /// Makes the node claim the archived blocks that a hash links to its log. Fails, and claims none, if the archive
@@ -255,14 +264,11 @@ impl ArchiveDirectory {
     }
 
     /// Moves the archive's final height to `height`, if a certificate is there to end it.
-    pub fn seal_up_to(&mut self, context: &Context, height: u64) -> Result<()> {
+    pub fn seal_up_to(&mut self, height: u64) -> Result<()> {
         if height <= self.sealed_height {
             return Ok(());
         }
         let (header, Some(certificate)) = self.segments.read_header(height)? else { return Ok(()) };
-        let archived_epoch = read_epochs(&self.directory, context.log.genesis.clone()).get_latest().epoch;
-        let epochs = context.reader.get_epochs();
-        epochs.get_proofs(archived_epoch).iter().try_for_each(|proof| write_proof(&self.directory, proof))?;
         let sealed = Some(CertifiedHeader { header, certificate });
         Manifest { sealed, ..Manifest::new(Condition::Restored) }
             .write(&self.directory, self.segments.cluster_id)?;

@@ -92,7 +92,7 @@ impl Pruner {
             }
             if !is_above_hole {
                 pruned_height = find_archived_end(context, archive, pruned_height);
-                archive.seal_up_to(context, pruned_height)?;
+                archive.seal_up_to(pruned_height)?;
             }
         }
         remove_segment(context, segment, pruned_height)?;
