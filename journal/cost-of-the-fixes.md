@@ -1,24 +1,27 @@
 # What the fixes cost on the payment path
 
-The question was whether the fixes between cf09303 and 1442039 slowed payments. The two release builds ran alternately:
+The question was whether the fixes since cf09303 slowed payments. Release builds of cf09303 and da4714a ran alternately:
 
 ```sh
-attestlog cluster up --dir D --verifiers 4 --sequencers 2 --observers 1 --accounts 100000
-attestlog bench --dir D --real-traffic --rate 25000 --duration 10s --no-stages
+attestlog cluster up --dir D --verifiers 31 --sequencers 4 --observers 1 --accounts 1000000 \
+    --stakes 20,12,8,6,5,4,4,3,3,3,2,2,2,2,2,2,2,2,2,2,1,1,1,1,1,1,1,1,1,1,2
+attestlog bench --dir D --real-traffic --rate 25000 --duration 15s --no-stages
+attestlog bench --dir D --real-traffic --rate 25000 --duration 20s --no-stages   # SIGKILL for three sequencers after 8 s
+attestlog audit --dir D --node verifier-1 --replay
 ```
 
-All nodes, the gateway and 400 clients shared one virtual machine with 32 AMD EPYC cores and ext4. The load was 25,000 transfers/s,
-5 to 7 an envelope, and 50,000 reads/s. No transfer was refused, expired or unresolved, and no read failed.
+All nodes, the gateway and 400 clients shared one virtual machine with 32 AMD EPYC cores. The load was 25,000 transfers/s,
+3.1 an envelope, and 50,000 reads/s. In every run each transfer got a verified receipt, no read failed, and the audit passed. Times are in ms.
 
-| Run | Commit | Payment p50 | Payment p99 | Read p50 | Read p99 | CPU time, with the start |
-| --- | --- | --- | --- | --- | --- | --- |
-| 1 | cf09303 | 176 ms | 483 ms | 201 ms | 707 ms | 49.0 s |
-| 2 | 1442039 | 202 ms | 492 ms | 268 ms | 656 ms | 46.9 s |
-| 3 | cf09303 | 202 ms | 539 ms | 215 ms | 631 ms | 49.4 s |
-| 4 | 1442039 | 203 ms | 426 ms | 259 ms | 530 ms | 48.6 s |
-| 5 | cf09303 | 174 ms | 367 ms | 148 ms | 374 ms | 52.9 s |
-| 6 | 1442039 | 192 ms | 527 ms | 258 ms | 701 ms | 48.7 s |
+| Run | Commit | Payment p50, p99 | Read p50, p99 | With the kills: payment p99, maximum | Read p99, maximum | CPU time | Wait for the host's cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | cf09303 | 27, 42 | 7, 20 | 50, 216 | 38, 172 | 886 s | 2 s |
+| 2 | da4714a | 32, 54 | 8, 25 | 74, 263 | 101, 211 | 843 s | 45 s |
+| 3 | cf09303 | 30, 50 | 8, 23 | 66, 207 | 52, 200 | 845 s | 18 s |
+| 4 | da4714a | 28, 46 | 8, 26 | 52, 200 | 34, 161 | 862 s | 3 s |
+| 5 | cf09303 | 27, 41 | 7, 21 | 45, 189 | 28, 153 | 866 s | 3 s |
+| 6 | da4714a | 25, 38 | 7, 20 | 53, 164 | 38, 170 | 875 s | 1 s |
 
-**The host was overloaded:** in each run the virtual cores waited 149 to 159 s for it, three times as long as they ran. So these
-latencies are not the product's, and would hide a cost of some milliseconds. CPU time did not rise, and the payments' latencies
-overlap. The median read was slower in all three pairs. Its cause is unknown, and it needs a run on an idle host.
+The ranges overlap, and the slow runs are those in which the host was busy. So no cost shows at this load. Overload is not measured yet.
+
+An earlier comparison, of 1442039 on 4 verifiers, showed nothing: the virtual cores waited three times as long as they ran, and both builds had a p50 near 200 ms.
