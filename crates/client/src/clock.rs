@@ -26,6 +26,10 @@ impl ClusterClock {
         }
     }
 
+    pub fn is_known(&self) -> bool {
+        self.0.load(Ordering::Relaxed) != Self::UNKNOWN
+    }
+
     pub fn set_offset(&self, offset_us: i64) {
         for clock in [self, &PROCESS_CLOCK] {
             clock.0.store(offset_us, Ordering::Relaxed);

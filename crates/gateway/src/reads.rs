@@ -259,7 +259,8 @@ impl QueryService for VerifiedReads {
     }
 
     async fn read_time_us(&self) -> Result<u64, QueryError> {
-        Ok(self.reader.get_time_us())
+        let message = "the cluster's time is unknown: no quorum of verifiers has answered this gateway";
+        self.reader.read_time_us().await.ok_or_else(|| QueryError::Unavailable(message.into()))
     }
 
     fn is_fresh_by_default(&self) -> bool {

@@ -63,7 +63,8 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     (status.epoch, status.protocol_version) = (config.epoch, config.protocol_version);
     status.latest_protocol_version = *get_supported_versions().end();
     status.binary_version = env!("CARGO_PKG_VERSION").into();
-    (status.problems, status.clock_us) = (problems, reader.get_time_us());
+    (status.problems, status.clock_us) =
+        (problems, reader.find_time_us().unwrap_or(NodeStatus::UNKNOWN_TIME_US));
     QueryReply { height: status.head.map_or(0, |head| head.height), answer: Answer::Status(Box::new(status)) }
 }
 

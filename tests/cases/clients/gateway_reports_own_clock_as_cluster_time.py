@@ -1,7 +1,7 @@
 """One gateway's wrong wall clock must not stop the payments of a client whose own clock is right.
 
-The gateway's clock is an hour ahead, under libfaketime. It starts, and so does a client, while the verifiers have no
-quorum. The client pays once the gateway is ready. With --control, the verifiers keep their quorum.
+The gateway's clock is an hour ahead, and then an hour behind, under libfaketime. It starts, and so does a client, while
+the verifiers have no quorum. The client pays once the gateway is ready. With --control, they keep their quorum.
 """
 
 import os
@@ -11,11 +11,10 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, create_faketime_environment, run_command, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["libfaketime"]
 
 
-def find_faults(is_control):
+def find_faults(is_control, clock_offset):
     from attestlog import create_transfer
 
     with start_cluster() as status:
@@ -24,7 +23,9 @@ def find_faults(is_control):
         try:
             for process_id in process_ids:
                 os.kill(process_id, signal.SIGSTOP)
-            run_command("cluster", "start", "gateway", check=False, environment=create_faketime_environment(3600))
+            run_command(
+                "cluster", "start", "gateway", check=False, environment=create_faketime_environment(clock_offset)
+            )
             client = create_client(status)
         finally:
             for process_id in process_ids:
@@ -41,4 +42,4 @@ def find_faults(is_control):
 
 
 if __name__ == "__main__":
-    run_case(lambda: find_faults(IS_CONTROL))
+    run_case(lambda: find_faults(IS_CONTROL, 3600) + find_faults(IS_CONTROL, -3600))

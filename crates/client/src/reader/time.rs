@@ -38,6 +38,19 @@ impl Reader {
         self.shared.clock.get_time_us()
     }
 
+    /// Like [`get_time_us`](Self::get_time_us), but `None` until a quorum has answered.
+    pub fn find_time_us(&self) -> Option<u64> {
+        self.shared.clock.is_known().then(|| self.get_time_us())
+    }
+
+    /// Like [`find_time_us`](Self::find_time_us), but first asks the verifiers for up to 1 s if the time is unknown.
+    pub async fn read_time_us(&self) -> Option<u64> {
+        if !self.shared.clock.is_known() {
+            self.shared.measure_time().await;
+        }
+        self.find_time_us()
+    }
+
     /// Waits while `operations` have an id of the future, if this machine's wall clock has just stepped. If all clocks
     /// have stepped, the cluster's time is about to reach that id.
     pub(crate) async fn wait_for_time_step(&self, operations: &[Operation]) {
