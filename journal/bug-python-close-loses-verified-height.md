@@ -8,4 +8,4 @@
 
 **Fix.** The new session has its own connections, and shares the rest (`Client::with_new_connections`).
 
-**Test.** `tests/cases/clients/python_close_loses_verified_height.py`.
+**Test.** `tests/cases/clients/python_close_loses_verified_height.py`, `tests/cases/connectors/closed_client_misses_restore.py`.

@@ -14,3 +14,7 @@ could itself be interrupted.
 **Found by an independent test of the first fix:** 4 of 104 interruptions still lost an entry, probably because CPython runs the
 handler in the caller after `next` has returned. The library cannot see that exception; such a caller must resume from its stored
 cursor.
+
+No iterator can fix that. It sees the same calls whether the exception came before or after the caller's assignment, and `next` of the built-in
+`itertools.count` lost 999 values in 1,000 interruptions. A `for` statement runs no handler between the iterator and its assignment.
+`tests/cases/clients/signal_after_next_skips_entry.py` is expected to fail.

@@ -1,0 +1,43 @@
+"""A Python client that is used again after `close()` must still raise LogDivergedError for its dropped payment.
+
+`close()` ends each `with` block, and keeps the verified height. With --control, the client is not closed.
+"""
+
+import shutil
+from pathlib import Path
+
+import attestlog
+from case_support import IS_CONTROL, run_case
+from connectors_support import run_command, start_cluster, submit_transfer
+
+
+def restore_cluster(status):
+    run_command("cluster", "down", "--grace-period=1s")
+    for node in status["nodes"]:
+        shutil.rmtree(Path("cluster/data", node["name"]))
+        run_command("restore", node["name"], "--input=backup")
+    for index in range(3):
+        run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30")
+    run_command("cluster", "up")
+
+
+def find_faults():
+    with start_cluster() as status:
+        genesis = attestlog.Genesis.load_file("cluster/genesis.json")
+        client = attestlog.Client(genesis, gateway_urls=[status["gateway_url"]], gateway_token=status["token"])
+        submit_transfer(1)
+        run_command("backup", "verifier-0", "--output=backup")
+        client.submit_operation(attestlog.create_transfer(1, 2, 500))
+        expected_balance = client.read_account(2).balance
+        if not IS_CONTROL:
+            client.close()
+        restore_cluster(status)
+        try:
+            balance = client.read_account(2).balance
+        except attestlog.LogDivergedError:
+            return []
+        return [f"one client read the balance {expected_balance} and then {balance}, without an error"]
+
+
+if __name__ == "__main__":
+    run_case(find_faults)
