@@ -183,12 +183,18 @@ def assign_ids(interfaces, powerless_signer, request):
         check_answer(request, answer, 0, "the first envelope")
 
 
+def is_decided_by_binding(request):
+    """A key that was bound over 12 hours after an id may be in its second use."""
+    key_age = KEY_AGES[request.key_state]
+    return key_age is not None and -key_age < min(request.id_offsets) + 12 * HOUR
+
+
 def check_answer(request, answer, age, source):
     statuses, context = {status for status, _ in answer}, f"{source} gave {answer} after {age} s for {request}"
     if statuses == {"pending"}:
         return
     if request.answer is None:
-        expected = UNBOUND_STATUSES.get(request.id_state) if request.key_state == "Unbound" else None
+        expected = None if is_decided_by_binding(request) else UNBOUND_STATUSES.get(request.id_state)
         assert statuses == {expected or "committed"}, context
         request.answer = answer
     elif "committed" in statuses:
@@ -219,7 +225,7 @@ def check_effects(cluster, requests):
         counts.update(entry.get("account", entry.get("debit")) for entry in committed)
         position += len(entries)
     for request in requests:
-        expected = int(request.answer[0][0] == "committed")
+        expected = int(request.answer[0][0] == "committed" or request.key_state != "Unbound")
         actual = {counts[str(member.get("account", member.get("debit")))] for member in request.operations}
         assert actual == {expected}, request
 

@@ -51,11 +51,13 @@ def create_dated_transfer(offset_from_genesis_ms):
 
 @pytest.mark.parametrize("name", FALSE_REPLIES)
 def test_unproven_reply_causes_failover_with_the_same_request(driver, start_server, name):
+    # A server of its own, since the timeout can truncate a request.
+    client = driver.create_client(start_server(FALSE_REPLIES[name]))
+    assert get_statuses(client.submit(TRANSFER, timeout=0.1)) == ["pending"]
     faulty, honest = start_server(FALSE_REPLIES[name]), start_server(COMMITTED)
-    assert get_statuses(driver.create_client(faulty).submit(TRANSFER, timeout=0.1)) == ["pending"]
     [outcome] = driver.create_client(faulty, honest).submit(TRANSFER)
     assert (outcome.status, outcome.receipt) == ("committed", PROOF.encode_range_receipt())
-    assert honest.requests[0] in faulty.requests
+    assert set(honest.requests) == set(faulty.requests)
 
 
 @pytest.mark.parametrize("name", FALSE_PROOFS)
@@ -126,7 +128,7 @@ def test_dead_server_is_skipped(driver, start_server):
 
 
 @pytest.mark.parametrize("stall", STALLS)
-def test_stalling_server_leaves_time_for_the_next_and_is_disconnected(driver, start_server, stall):
+def test_stalling_server_leaves_time_for_the_next_and_is_disconnected(driver, connect, cluster, start_server, stall):
     prefix, filler = STALLS[stall]
     disconnections = threading.Semaphore(0)
 
@@ -144,9 +146,8 @@ def test_stalling_server_leaves_time_for_the_next_and_is_disconnected(driver, st
         disconnections.release()
 
     stalling, honest = start_server(stall_reply), start_server(COMMITTED)
-    # Of four servers, the first gets a quarter of the time.
-    client = driver.create_client(stalling, honest, f"{honest.url}/a", f"{honest.url}/b")
-    assert get_statuses(client.submit(TRANSFER, timeout=8)) == ["committed"]
+    assert get_statuses(driver.create_client(stalling, honest).submit(TRANSFER, timeout=3)) == ["committed"]
+    assert connect(stalling, cluster.urls["gateway"]).read_balance(1, timeout=3)
     assert get_statuses(driver.create_client(stalling).submit(TRANSFER, timeout=0.2)) == ["pending"]
     with pytest.raises(ClientError, match=r"^unavailable: timeout"):
         driver.create_client(stalling).read_balance(1, timeout=0.2)
@@ -195,9 +196,11 @@ def test_unknown_needs_half_of_the_servers_and_yields_to_a_receipt(driver, start
         client = driver.create_client(start_server(gateway_reply), nodes=list(map(start_server, node_replies)))
         return get_statuses(client.look_up(transfer))[0]
 
-    assert get_status(pruned) == get_status(pruned, pruned, 503) == get_status(503, pruned, pruned) == "history_pruned"
+    assert get_status(pruned) == get_status(pruned, pruned, 503) == "history_pruned"
     assert get_status(pruned, pruned, pruned, observer) == "committed"
     assert get_status(pruned, 503, 503) == get_status(503, pruned, pruned, 503) == "pending"
+    assert get_status(503, pruned, pruned) == "pending"
+    assert get_statuses(driver.create_client(nodes=[start_server(pruned)]).look_up(transfer)) == ["history_pruned"]
     current = create_transfer(1, 2, 3)
     assert get_status(Evidence(pruned_ids=[current.id]), transfer=current) == "pending"
 

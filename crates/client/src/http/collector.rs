@@ -12,7 +12,7 @@ use super::lookup::LookupItem;
 use super::server::Server;
 use super::verifier::is_blocking_set;
 use super::{ProofVerifier, Shared};
-use crate::submitter::reconcile_group;
+use crate::submitter::{reconcile_group, reconcile_ids};
 use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_unix_time_us};
 
 /// An outcome with the proofs that a third party can check.
@@ -174,7 +174,7 @@ impl<'a> Collector<'a> {
     }
 
     /// No proof can show `HistoryPruned`, so call this only after asking every server. At least half must
-    /// claim it, among them a gateway, which speaks for all nodes, or else every node.
+    /// claim it, among them a gateway, which speaks for all nodes. A client without gateways needs every node.
     pub fn accept_pruned_claims(&mut self) {
         let Shared { gateways, nodes, readers, trust, clock, .. } = self.shared;
         // The gateways that make the claim also set `clock`.
@@ -182,8 +182,12 @@ impl<'a> Collector<'a> {
         self.update_members(|member| {
             let has_claimed = |server: &Arc<Server>| member.pruned_urls.contains(&server.url);
             let window_us = trust.verifier.get_genesis().get_id_window_us(&member.item.get_id());
+            let covers_all_nodes = match gateways.servers.is_empty() {
+                true => nodes.servers.iter().all(has_claimed),
+                false => gateways.servers.iter().any(has_claimed),
+            };
             member.is_pruned = 2 * member.pruned_urls.len() >= readers.servers.len()
-                && (gateways.servers.iter().any(has_claimed) || nodes.servers.iter().all(has_claimed))
+                && covers_all_nodes
                 && *window_us.end() < now_us;
         });
     }
@@ -197,7 +201,7 @@ impl<'a> Collector<'a> {
             }
             if self.is_submission || members.len() > 1 {
                 let group = members.iter().filter_map(|member| member.item.get_operation().copied());
-                reconcile_partial_group(&Vec::from_iter(group), outcomes);
+                reconcile_partial_group(&Vec::from_iter(group), outcomes, self.is_submission);
             }
             outcomes.iter().any(|outcome| matches!(outcome, Outcome::Pending(_)))
         });
@@ -244,7 +248,7 @@ impl<'a> Collector<'a> {
 
 /// Applies `reconcile_group` to receipts that may lack their predecessor. A gateway omits an unlinked one, which may
 /// be another customer's entry, so a faulty server can omit a linked one.
-fn reconcile_partial_group(group: &[Operation], outcomes: &mut [Outcome]) {
+fn reconcile_partial_group(group: &[Operation], outcomes: &mut [Outcome], is_submission: bool) {
     // A missing predecessor shows a conflict only once the previous member is known to be elsewhere.
     for index in 1..outcomes.len() {
         let lacks_predecessor = !outcomes[index].is_conflict()
@@ -255,7 +259,12 @@ fn reconcile_partial_group(group: &[Operation], outcomes: &mut [Outcome]) {
             outcomes[index] = PENDING;
         }
     }
-    reconcile_group(group, outcomes);
+    // A lookup does not read the key.
+    if is_submission {
+        reconcile_group(group, outcomes)
+    } else {
+        reconcile_ids(group, outcomes)
+    }
     // A whole group that failed also holds the member that stopped it, so these are the end of a longer one.
     // A member with a key is always the first.
     let is_linked_failure =

@@ -10,7 +10,7 @@ use super::evidence::ProvenOutcome;
 use super::submit::{MIN_RETRY_DELAY, Submission};
 use super::{Client, ClientError, LookupItem, OutcomeReport};
 use crate::submitter::keyed::UNDELAYED_STEP_COUNT;
-use crate::submitter::keyed::request::{KeyedRequest, Step, compare_attempts, find_first_position};
+use crate::submitter::keyed::request::{KeyedRequest, Step, find_first_position};
 use crate::{Outcome, PendingCause, UnknownReason};
 
 impl Client {
@@ -53,7 +53,7 @@ impl Client {
                 Step::ReadFirstAttempt(position) => {
                     if let Some((gateway, evidence)) = submission.last_reply.take() {
                         if let Some(members) = evidence.find_group(*position, group.len()) {
-                            return Ok(describe_first_attempt(&group, &members));
+                            return Ok(describe_first_attempt(&request, &group, &members));
                         }
                         // A gateway reports a pruned first attempt under the group's last id.
                         let is_pruned =
@@ -127,12 +127,19 @@ fn describe_answer(group: &[Operation], outcome: Outcome, detail: Option<String>
     group.iter().map(describe_member).collect()
 }
 
-fn describe_first_attempt(group: &[Operation], members: &[ProvenOutcome]) -> Vec<OutcomeReport> {
+fn describe_first_attempt(
+    request: &KeyedRequest,
+    group: &[Operation],
+    members: &[ProvenOutcome],
+) -> Vec<OutcomeReport> {
     let receipts = Vec::from_iter(members.iter().map(|member| member.receipt.clone()));
     let describe_member = |(index, outcome): (usize, Outcome)| {
+        if outcome.get_receipt().is_none() {
+            return OutcomeReport::new(group[index].id, outcome);
+        }
         let member = &members[index.min(members.len() - 1)];
         let report = OutcomeReport::new(member.receipt.get_entry().operation.id, outcome);
         OutcomeReport { portable_receipt: Some(member.portable_receipt.clone()), ..report }
     };
-    compare_attempts(group, &receipts).into_iter().enumerate().map(describe_member).collect()
+    request.handle_first_attempt(&receipts).into_iter().enumerate().map(describe_member).collect()
 }

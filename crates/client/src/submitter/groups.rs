@@ -62,11 +62,15 @@ impl GroupCollector {
     }
 }
 
-/// `Rejected` and `Expired` permit a new id, so they remain only if they hold for the whole of `group`.
+/// Reconciles the outcomes of a submission, unless its key gives the answer.
 pub(crate) fn reconcile_group(group: &[Operation], outcomes: &mut [Outcome]) {
-    if is_decided_by_key(group, outcomes) {
-        return;
+    if !is_decided_by_key(group, outcomes) {
+        reconcile_ids(group, outcomes);
     }
+}
+
+/// `Rejected` and `Expired` permit a new id, so they remain only if they hold for the whole of `group`.
+pub(crate) fn reconcile_ids(group: &[Operation], outcomes: &mut [Outcome]) {
     let has_other_members = outcomes.iter().enumerate().any(|(index, outcome)| {
         matches!(outcome, Outcome::Conflict(_))
             || outcome.get_receipt().is_some_and(|receipt| has_other_neighbor(group, index, receipt))

@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::submission::Content;
 use super::{OutcomeCallback, Shared, collect_outcomes};
-use crate::{Outcome, PendingCause, Reader, UnknownReason};
-use request::{KeyedRequest, Step, compare_attempts, is_answer};
+use crate::{Outcome, PendingCause, Reader, Receipt, UnknownReason};
+use request::{KeyedRequest, Step, is_answer};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A request sends one group with new ids and one lookup of its key at once. Each later group waits for `RETRY_DELAY`.
@@ -157,7 +157,10 @@ impl OpenGroup {
                 Step::ReadFirstAttempt(position) => {
                     self.cause = PendingCause::FirstAttemptUnread { position };
                     let slots = shared.get_first_attempt_slots(self.content.get_origin(self.range.start));
-                    return Some(read_first_attempt(shared, &slots, group, position).await);
+                    return Some(match read_first_attempt(shared, &slots, group, position).await {
+                        Some(receipts) => request.handle_first_attempt(&receipts),
+                        None => vec![Outcome::Unknown(UnknownReason::HistoryPruned); group.len()],
+                    });
                 }
                 Step::Accept => return Some(outcomes),
                 Step::Answer(outcome) => return Some(vec![outcome; group.len()]),
@@ -208,17 +211,17 @@ async fn submit_group(
     outcomes.await.ok()
 }
 
+/// Returns `None` if it is pruned.
 async fn read_first_attempt(
     shared: &Shared,
     slots: &Semaphore,
     group: &[Operation],
     position: u64,
-) -> Vec<Outcome> {
+) -> Option<Vec<Receipt>> {
     loop {
         let permit = slots.acquire().await;
         match shared.reader.read_entries(position, group.len()).await {
-            Ok(Some(receipts)) => return compare_attempts(group, &receipts),
-            Ok(None) => return vec![Outcome::Unknown(UnknownReason::HistoryPruned); group.len()],
+            Ok(receipts) => return receipts,
             Err(error) => tracing::debug!(position, "cannot read a first attempt: {error}"),
         }
         drop(permit);

@@ -215,8 +215,11 @@ async fn ids_beyond_half_a_key_period_only_look_their_key_up() {
     assert_eq!(submit_at(12).await, ["pending"; 2]);
     assert_eq!(count_payments(&cluster), 0);
     assert_eq!(submit_at(-11).await, ["pending", "committed"]);
-    for hours in [-1000, -13, 11] {
-        assert_eq!(submit_at(hours).await, ["committed"; 2], "{hours} hours");
+    // Older ids may have paid under the key before it was bound again.
+    for (hours, expected) in
+        [(-1000, "id_too_old"), (-13, "id_too_old"), (-11, "committed"), (11, "committed")]
+    {
+        assert_eq!(submit_at(hours).await, [expected; 2], "{hours} hours");
     }
     // These ids can still pay after any deadline that the key can get now.
     assert_eq!(submit_at(12).await, ["pending"; 2]);

@@ -22,7 +22,7 @@ pub(crate) enum Step {
     /// Submit this group, which can neither take effect nor bind the key, and pass its outcomes to
     /// [`KeyedRequest::handle_lookup`].
     LookUpKey(Vec<Operation>),
-    /// The key belongs to the group at this log position. [`compare_attempts`] gives the answer.
+    /// The key belongs to the group at this log position. [`KeyedRequest::handle_first_attempt`] gives the answer.
     ReadFirstAttempt(u64),
     /// The outcomes of the last attempt are the answer.
     Accept,
@@ -109,6 +109,23 @@ impl<'a> KeyedRequest<'a> {
         let key = find_first_position(outcomes).map_or(KeyState::Unbound, KeyState::Retained);
         // Only the log's own time shows that no attempt is still on its way, and how long the key lasts.
         self.select_step(key, receipt.get_header().timestamp_us)
+    }
+
+    /// Returns the answer. `receipts` are as for `compare_attempts`.
+    pub fn handle_first_attempt(&self, receipts: &[Receipt]) -> Vec<Outcome> {
+        let binding_ms = (receipts[0].get_header().timestamp_us / 1000) as i64;
+        if binding_ms <= ReplacementTimes::new(self.genesis, self.group).last_block_ms {
+            return compare_attempts(self.group, receipts);
+        }
+        // That is no attempt with these ids. One may have paid earlier, under a key that then became due.
+        let reason = match self.ids {
+            IdState::Unknowable(reason) => reason,
+            _ => (self.group.iter())
+                .filter_map(|member| UnknownReason::for_absent_id(self.genesis, &member.id))
+                .find_map(|reason| self.get_unknown_reason(&Outcome::Unknown(reason)))
+                .unwrap_or(UnknownReason::IdTooOld),
+        };
+        vec![Outcome::Unknown(reason); self.group.len()]
     }
 
     fn select_step(&mut self, key: KeyState, now_us: u64) -> Step {
@@ -270,17 +287,11 @@ fn find_refusal(outcomes: &[Outcome]) -> Option<PendingCause> {
     is_unauthorized.then_some(PendingCause::MissingPermission)
 }
 
-/// Returns whether `group` has a key and no id of it has moved money or failed for a reason of its own. Its key then
-/// decides the answer, whichever groups the log holds its ids in.
+/// Returns whether `group` has a key and no id of it is known to have moved money or to be another request's. Its key
+/// then decides the answer, whichever groups the log holds its ids in. A rejection beside a used id binds no key.
 pub(crate) fn is_decided_by_key(group: &[Operation], outcomes: &[Outcome]) -> bool {
-    let is_unused = |outcome: &Outcome| match outcome {
-        Outcome::Rejected { reason, .. } => {
-            use ResultCode::{CapacityExceeded, DuplicateKey, LinkedFailed, Unauthorized};
-            matches!(reason, LinkedFailed | DuplicateKey | CapacityExceeded | Unauthorized)
-        }
-        outcome => matches!(outcome, Outcome::Expired | Outcome::Unknown(_)),
-    };
-    group[0].idempotency_key.is_some() && outcomes.iter().all(is_unused)
+    let is_used = |outcome: &Outcome| matches!(outcome, Outcome::Committed(_)) || outcome.is_conflict();
+    group[0].idempotency_key.is_some() && !outcomes.iter().any(is_used)
 }
 
 fn is_rejected_as(outcome: &Outcome, expected: ResultCode) -> bool {
@@ -304,7 +315,7 @@ pub fn find_first_position(outcomes: &[Outcome]) -> Option<u64> {
 }
 
 /// `receipts` hold at least one consecutive entry, from the first member of the group that bound the key of `group`.
-pub(crate) fn compare_attempts(group: &[Operation], receipts: &[Receipt]) -> Vec<Outcome> {
+fn compare_attempts(group: &[Operation], receipts: &[Receipt]) -> Vec<Outcome> {
     let logged: Vec<_> = receipts.iter().map(|receipt| receipt.get_entry().operation).collect();
     // A shorter first attempt ends early, and a longer one has `linked` set on the last entry here.
     let member_count = logged.split_inclusive(|operation| !operation.linked).next().map_or(0, <[_]>::len);
