@@ -52,7 +52,8 @@ def test_signer_refuses_a_currency_outside_iso_4217(cluster):
     with pytest.raises(ValueError, match="KSH is not an ISO 4217 code"):
         cluster.operator.sign_envelope(operations)
     envelope = cluster.operator.sign_envelope(operations, allowed_currencies=["KSH"])
-    assert cluster.send_raw_request("gateway", "/v1/envelopes", {"envelope": envelope.hex()})[0] == 200
+    for query, expected in [("", 422), ("?allow_currency=true", 200)]:
+        assert cluster.send_raw_request("gateway", f"/v1/envelopes{query}", {"envelope": envelope.hex()})[0] == expected
     assert create_client(cluster).read_account(2003).currency == "KSH"
 
 
