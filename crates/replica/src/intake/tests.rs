@@ -1,5 +1,6 @@
 //! Tests of the intake's promises, on real replicas without consensus, in virtual time.
 
+mod builder;
 mod cluster;
 mod credits;
 mod random_runs;

@@ -48,5 +48,9 @@ fn operations_equal_those_of_integers_and_keep_the_limb_bound() {
     if crate::is_supported() {
         // SAFETY: `is_supported` has detected the function's target features.
         unsafe { compare_with_integers() }
+    } else {
+        // The test runner has no status for a skip at run time, and captures `eprintln!`.
+        let notice = b"skipped: the tests of the vector arithmetic need a processor with AVX-512 IFMA\n";
+        std::io::Write::write_all(&mut std::io::stderr(), notice).unwrap();
     }
 }

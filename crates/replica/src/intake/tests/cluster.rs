@@ -89,7 +89,7 @@ impl Client {
 }
 
 pub struct Cluster {
-    keys: TestCluster,
+    pub keys: TestCluster,
     /// In the order of `SEQUENCERS`.
     executors: Vec<Executor>,
     leader: NodeIndex,
@@ -198,13 +198,22 @@ impl Cluster {
 
     /// The leader builds a child of the final block, and the others execute it.
     pub fn propose_block(&mut self, max_operations: usize) -> Arc<Block> {
+        self.propose_with_required(max_operations, Vec::new())
+    }
+
+    /// Like `propose_block`, with envelopes that the builder considers before those of the streams.
+    pub fn propose_with_required(
+        &mut self,
+        max_operations: usize,
+        required_envelopes: Vec<Envelope>,
+    ) -> Arc<Block> {
         let head = self.get_replica(self.leader).chain.get_head();
         let request = BlockRequest {
             parent_hash: head.compute_hash(),
             timestamp_us: (self.keys.genesis.timestamp_us + self.now_us).max(head.timestamp_us + 1),
             max_operations,
             quarantined_envelopes: Vec::new(),
-            required_envelopes: Vec::new(),
+            required_envelopes,
         };
         let block = self.executors[usize::from(self.leader) - 1].build_block(&request).unwrap();
         for executor in self.executors.iter_mut().filter(|it| it.replica.node != self.leader) {
