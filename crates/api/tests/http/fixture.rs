@@ -168,6 +168,7 @@ impl MockService {
                 view: 3,
                 sequencer: self.cluster.committee.get_view_sequencer(3),
                 vote_heights: vec![2, 2, 1, 0],
+                clock_us: attestlog_types::testing::GENESIS_TIMESTAMP_US,
                 ..NodeStatus::default()
             })),
             Query::Account { id, .. } => {
