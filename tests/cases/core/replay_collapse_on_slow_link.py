@@ -14,7 +14,6 @@ import time
 from case_support import IS_CONTROL, poll_until, run_case
 from core_support import create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["root", "ip"]
 CLONE_NEWNET = 0x40000000
