@@ -4,11 +4,13 @@
 //! A replaced log has certificates too, and retired keys can certify anything. So the block must be a known boundary,
 //! or be served by a blocking set of the latest committee. A certificate of the latest epoch also suffices below an
 //! accepted loss, or if every holder serves its block: a last copy must be replicated without an operator.
+//! Neither holds for a block whose time a recovery has replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::holdings::{Holdings, has_overlap};
 use attestlog_types::{Block, Certificate, Hash, Header, NodeIndex};
 
 use crate::requests::Requests;
@@ -24,13 +26,15 @@ struct Anchor {
 }
 
 impl Anchor {
-    fn is_trusted(&self, epochs: &EpochChain, holder_count: usize, is_loss_accepted: bool) -> bool {
-        let is_unanimous = self.confirming_peers.as_ref().is_some_and(|peers| peers.len() == holder_count);
+    fn is_trusted(&self, epochs: &EpochChain, search: &AnchorSearch) -> bool {
+        let is_unanimous =
+            self.confirming_peers.as_ref().is_some_and(|peers| peers.len() == search.holders.len());
+        let is_replaced = search.replaced_times_us.iter().any(|it| it.contains(&self.header.timestamp_us));
         let committee = epochs.get_latest();
         let stake = self.confirming_peers.iter().flatten().map(|peer| committee.get_stake(*peer)).sum();
         let is_epoch_ended = epochs.get_proof(self.header.epoch).is_some();
         committee.is_blocking(stake)
-            || ((is_epoch_ended || is_loss_accepted || is_unanimous)
+            || ((is_epoch_ended || (!is_replaced && (search.is_loss_accepted || is_unanimous)))
                 && epochs.check_anchor(&self.header).is_ok())
     }
 }
@@ -40,6 +44,7 @@ pub(crate) struct AnchorSearch {
     holders: Vec<NodeIndex>,
     /// Whether the operator has accepted the loss of the block above `heights`.
     is_loss_accepted: bool,
+    replaced_times_us: Vec<RangeInclusive<u64>>,
     awaited_peers: BTreeSet<NodeIndex>,
     deadline_us: u64,
     /// By height and hash: the known boundaries, and at most one from each peer. All are kept, because a faulty
@@ -52,14 +57,16 @@ impl AnchorSearch {
         epochs: &EpochChain,
         heights: RangeInclusive<u64>,
         holders: Vec<NodeIndex>,
-        is_loss_accepted: bool,
+        own: Holdings,
         requests: &mut Requests,
     ) -> Self {
+        let is_loss_accepted = has_overlap(&own.accepted_losses, &(heights.end() + 1..=heights.end() + 1));
         let request = SyncRequest::Anchor { max_height: *heights.end() };
         let mut search = Self {
             heights,
             holders,
             is_loss_accepted,
+            replaced_times_us: own.replaced_times_us,
             awaited_peers: BTreeSet::new(),
             deadline_us: 0,
             anchors: BTreeMap::new(),
@@ -120,10 +127,8 @@ impl AnchorSearch {
         if !self.awaited_peers.is_empty() && requests.get_now_us() < self.deadline_us {
             return false;
         }
-        while let Some(mut entry) = self
-            .anchors
-            .last_entry()
-            .filter(|entry| !entry.get().is_trusted(epochs, self.holders.len(), self.is_loss_accepted))
+        while self.anchors.last_key_value().is_some_and(|(_, anchor)| !anchor.is_trusted(epochs, self))
+            && let Some(mut entry) = self.anchors.last_entry()
         {
             if entry.get_mut().confirming_peers.replace(BTreeSet::new()).is_none() {
                 let height = entry.key().0;

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use attestlog_types::Budget;
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::holdings::{has_overlap, subtract_ranges};
+use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::wire::CatchUpProgress;
 use attestlog_types::{Certificate, Committee, NodeIndex};
 
@@ -290,10 +290,8 @@ impl Backfill {
         let holders = guard.list_holders(&lower_heights);
         if matches!(error, CatchUpError::BlockUnavailable { .. }) && !holders.is_empty() {
             let epochs = &resources.replica.get_membership().epochs;
-            let accepted_losses = resources.replica.chain.get_reader().read_holdings().accepted_losses;
-            let is_loss_accepted = has_overlap(&accepted_losses, &(last_height..=last_height));
-            self.anchor_search =
-                Some(AnchorSearch::start(epochs, lower_heights, holders, is_loss_accepted, requests));
+            let own = resources.replica.chain.get_reader().read_holdings();
+            self.anchor_search = Some(AnchorSearch::start(epochs, lower_heights, holders, own, requests));
         }
     }
 }

@@ -236,6 +236,12 @@ impl Requests {
         }
     }
 
+    /// Lets a small `request` be sent again where it is overdue, although other peers keep sending data.
+    pub fn cancel_overdue_request(&mut self, request: SyncRequest) {
+        self.send_times_us
+            .retain(|(_, sent), sent_us| *sent != request || self.now_us - *sent_us < 2 * RESEND_DELAY_US);
+    }
+
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
         if self.committee.is_member(peer) {
             self.suspend_peer(peer, UNREACHABLE_DELAY_US);

@@ -47,6 +47,7 @@ impl Target {
     /// Asks the candidates that lacked the state whether they hold it now.
     pub fn request_more_sources(&self, requests: &mut Requests) {
         let request = SyncRequest::Manifest { height: self.header.height };
+        requests.cancel_overdue_request(request);
         send_to_remaining_peers(requests, request, &self.candidates, &self.sources);
     }
 }

@@ -271,6 +271,26 @@ fn one_peer_cannot_anchor_a_replaced_block_in_a_lost_range() {
 }
 
 #[test]
+fn accepted_loss_anchors_no_block_whose_time_a_recovery_has_replaced() {
+    for is_replaced in [false, true] {
+        let mut cluster = create_cluster_with_gap(300);
+        let get_time_us = |index: usize| cluster.blocks[index].0.get_header().timestamp_us;
+        let times_us = is_replaced.then(|| get_time_us(20)..=get_time_us(99));
+        cluster.nodes[0].store.maintenance.add_replaced_times(times_us).unwrap();
+        cluster.nodes[0].store.reader.set_accepted_losses(vec![101..=200]);
+        let (block, certificate) = cluster.blocks[99].clone();
+        let anchor = SyncReply::Head { header: Box::new(*block.get_header()), certificate };
+        let (mut lost, mut single) = (lose_heights(101..=200), create_single_holder_filter(100));
+        cluster.filter = Box::new(move |peer, request, reply| match request {
+            SyncRequest::Anchor { .. } => Some(anchor.clone()),
+            _ => single(peer, request, lost(peer, request, reply)?),
+        });
+        cluster.run_for(20 * SECOND_US);
+        assert_eq!(cluster.nodes[0].store.reader.read_header(50).is_err(), is_replaced);
+    }
+}
+
+#[test]
 fn backfilled_blocks_of_a_replaced_log_are_fetched_again_without_a_fork() {
     let mut cluster = create_cluster_with_gap(300);
     import_replaced_blocks(&cluster, 50..=100);

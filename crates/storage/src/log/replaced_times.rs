@@ -36,6 +36,10 @@ impl ReplacedTimes {
         Self(ranges)
     }
 
+    pub fn contains_time(&self, timestamp_us: u64) -> bool {
+        self.0.iter().any(|times_us| times_us.contains(&timestamp_us))
+    }
+
     pub fn write_file(&self, segment_directory: &Directory, cluster_id: Hash) -> Result<()> {
         if self.0.is_empty() {
             return Ok(());

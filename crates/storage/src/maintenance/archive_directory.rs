@@ -253,6 +253,11 @@ impl ArchiveDirectory {
                     });
                 }
                 run.extend_to(&HeldRange::from_header(&archived));
+            } else if context.log.state.read().replaced_times.contains_time(run.last_timestamp_us) {
+                return Err(StorageError::ForeignArchive {
+                    path: self.directory.path.clone(),
+                    height: run.last_height,
+                });
             } else if confirmed.last().is_none_or(|higher| higher.first_height > self.sealed_height) {
                 // No hash crosses a hole. Below the manifest's height, pruning has accepted it as part of one log.
                 continue;
