@@ -6,6 +6,9 @@
 
 **Cause.** `close()` waited only until the completions were handed to the executor.
 
-**Fix.** It waits for the futures. After 100 ms it completes them on the default executor, since the caller may occupy its own executor's only thread.
+**Fix.** It waits for the futures. It gives up if the executor completes none for 5 s, since the caller may occupy that executor's only thread.
+
+**Failed attempt.** Moving the remaining futures to other threads after 100 ms ran a busy executor's continuations concurrently, and past its termination
+(`clients/java_close_bypasses_executor.py`).
 
 **Test.** `tests/cases/clients/java_close_returns_before_futures.py`, `clients/tests/java/JavaCases.java`.

@@ -6,6 +6,8 @@
 
 **Cause.** The default executor was the common pool, which then has one thread.
 
-**Fix.** The default is a pool of daemon threads that grows.
+**Fix.** The default is a pool of up to 64 daemon threads.
+
+**Failed attempt.** Without a bound, a burst of blocking continuations reached the process's limit on threads and ended the client (`clients/tests/java/JavaCases.java`).
 
 **Test.** `tests/cases/clients/java_continuation_stalls_other_calls.py`.

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.*;
 import java.util.concurrent.*;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** What only the Java package does, against a real cluster. It prints its enumerations, for the caller to check. */
@@ -22,6 +23,7 @@ public final class JavaCases {
         genesis = Genesis.loadFile(Path.of("cluster/genesis.json"));
         Signer operator = Signer.loadFile(genesis, Path.of("cluster/client/operator.key"));
         closeOnOwnExecutor();
+        boundCompletionThreads();
         endThreadsAfterClose();
         // Never closed: the JVM must exit beside an open client with a call in progress.
         Client client = createBuilder(System.getenv("GATEWAY_URL")).signer(operator).build();
@@ -42,13 +44,29 @@ public final class JavaCases {
     private static void closeOnOwnExecutor() throws Exception {
         ExecutorService executor = Executors.newSingleThreadExecutor();
         Client client = createBuilder(System.getenv("GATEWAY_URL")).executor(executor).build();
-        Future<Boolean> isComplete = executor.submit(() -> {
+        Future<CompletableFuture<Outcome>> closing = executor.submit(() -> {
             CompletableFuture<Outcome> payment = client.submitAsync(createTransfer(53, 54, 1));
             client.close();
-            return payment.isDone();
+            return payment;
         });
-        assertEqual(true, isComplete.get());
+        assertEqual(Outcome.Status.COMMITTED, closing.get().get().status());
         executor.shutdown();
+    }
+
+    private static void boundCompletionThreads() throws Exception {
+        Set<Thread> threads = ConcurrentHashMap.newKeySet();
+        Thread caller = Thread.currentThread();
+        Runnable blockThread = () -> {
+            if (Thread.currentThread() != caller) {
+                threads.add(Thread.currentThread());
+                LockSupport.parkNanos(300_000_000);
+            }
+        };
+        try (Client client = createBuilder(System.getenv("GATEWAY_URL")).build()) {
+            IntStream.range(0, 300).mapToObj(index -> client.submitAsync(createTransfer(53, 54, 1)).thenRun(blockThread))
+                    .toList().forEach(CompletableFuture::join);
+        }
+        assertEqual(true, threads.size() <= 100);
     }
 
     private static void endThreadsAfterClose() throws Exception {

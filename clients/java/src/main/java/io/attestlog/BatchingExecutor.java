@@ -4,8 +4,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,9 +13,12 @@ import java.util.concurrent.TimeUnit;
  * that blocks delays those behind it by about a millisecond, after which another thread takes over.
  */
 final class BatchingExecutor implements Executor {
-    /** Never lacks a thread, unlike the common pool, which has one on two processors. Idle threads end after 1 s. */
-    static final Executor DEFAULT_EXECUTOR = new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, 1, TimeUnit.SECONDS, new SynchronousQueue<>(), BatchingExecutor::createThread);
+    /**
+     * Starts threads as continuations block, whereas the common pool has one on two processors. Beyond 64 they queue,
+     * unless they wait for another future. Idle threads end.
+     */
+    static final Executor DEFAULT_EXECUTOR = new ForkJoinPool(
+            64, BatchingExecutor::createThread, null, true, 0, 320, 1, pool -> true, 50, TimeUnit.MILLISECONDS);
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Executor executor;
@@ -40,17 +43,13 @@ final class BatchingExecutor implements Executor {
             executor.execute(this::runTasks);
         } catch (RuntimeException rejection) {
             // An outcome must not be lost to an executor that is full or shut down.
-            startTasksOnDefaultExecutor();
+            DEFAULT_EXECUTOR.execute(this::runTasks);
         }
     }
 
-    void startTasksOnDefaultExecutor() {
-        DEFAULT_EXECUTOR.execute(this::runTasks);
-    }
-
-    private static Thread createThread(Runnable task) {
-        Thread thread = new Thread(task, "attestlog-completion");
-        thread.setDaemon(true);
+    private static ForkJoinWorkerThread createThread(ForkJoinPool pool) {
+        ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+        thread.setName("attestlog-completion");
         return thread;
     }
 

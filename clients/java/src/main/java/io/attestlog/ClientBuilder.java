@@ -78,7 +78,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Completes the futures. The default adds a daemon thread for each continuation that blocks. */
+    /** Completes the futures. The default has up to 64 daemon threads, which start as continuations block. */
     public ClientBuilder executor(Executor executor) {
         this.executor = Objects.requireNonNull(executor, "executor");
         return this;

@@ -15,8 +15,8 @@ import java.util.function.Function;
 final class Dispatcher {
     private static final System.Logger LOGGER = System.getLogger("io.attestlog");
     private static final long LOG_RECORD_ID = 0;
-    /** How long `close` waits for an executor, whose only thread may be the one that is closing. */
-    private static final int EXECUTOR_TIMEOUT_MS = 100;
+    /** How long `close` waits for an executor that completes nothing. Its only thread may be the one that is closing. */
+    private static final long EXECUTOR_TIMEOUT_NANOS = 5_000_000_000L;
 
     final Session session;
     private final BatchingExecutor executor;
@@ -91,9 +91,13 @@ final class Dispatcher {
 
     /** It polls, because a thread that waits on a future may have to run that future's continuations. */
     private void waitForResults() throws InterruptedException {
-        for (int waitedMs = 0; !results.stream().allMatch(CompletableFuture::isDone); waitedMs++) {
-            if (waitedMs >= EXECUTOR_TIMEOUT_MS) {
-                executor.startTasksOnDefaultExecutor();
+        long progressNanos = System.nanoTime();
+        for (int count = results.size(); !results.stream().allMatch(CompletableFuture::isDone); ) {
+            if (results.size() < count) {
+                count = results.size();
+                progressNanos = System.nanoTime();
+            } else if (System.nanoTime() - progressNanos > EXECUTOR_TIMEOUT_NANOS) {
+                return;
             }
             Thread.sleep(1);
         }
