@@ -8,6 +8,9 @@
 
 **Fix.** A refusal, a timeout or an inconclusive reply moves a server only once another has succeeded since.
 
+**Failed attempt.** The move was first derived from the last failure, so each further timeout undid it, and half of a busy client's payments kept waiting
+(`clients/paused_gateway_keeps_getting_calls.py`). It is now stored.
+
 **Cost.** Calls that start between a timeout and that success still try the silent server first.
 
 **Test.** `tests/cases/clients/refused_call_promotes_dead_gateway.py`.
