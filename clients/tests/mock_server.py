@@ -12,7 +12,15 @@ from typing import NamedTuple
 import pytest
 from attestlog import Client, create_transfer
 from environment import REPOSITORY
-from proof_builder import GENESIS, build_block, build_epoch_confirmation, build_finality, encode_header, encode_list
+from proof_builder import (
+    GENESIS,
+    build_block,
+    build_epoch_confirmation,
+    build_finality,
+    build_freshness_proof,
+    encode_header,
+    encode_list,
+)
 
 CLOSE_CONNECTION = object()
 
@@ -64,11 +72,17 @@ def confirm_epoch(request, signers=(0, 1, 2), **options):
     return encode_answer("EpochConfirmations", encode_list(confirmations))
 
 
+def prove_freshness(request, height=0, **options):
+    return encode_answer("FreshnessProof", build_freshness_proof(request.body[9:], height, **options))
+
+
 class MockHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = Request(self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))))
         if request.query == "EpochConfirmations" and self.server.confirm_epoch:
             reply = self.server.confirm_epoch(request)
+        elif request.query == "FreshnessProof" and self.server.prove_freshness:
+            reply = self.server.prove_freshness(request)
         else:
             self.server.requests.append(request)
             self.server.authorization = self.headers["Authorization"]
@@ -104,14 +118,14 @@ def start_server():
     """Returns a function that serves its arguments in order, repeating the last. An integer is a status code.
 
     A function takes the handler and writes the reply itself. `confirm_epoch`, unless it is None, answers
-    `EpochConfirmations` apart from that script.
+    `EpochConfirmations` apart from that script, and `prove_freshness` likewise `FreshnessProof`.
     """
 
-    def start(*replies, get_reply=None, ssl_context=None, confirm_epoch=confirm_epoch):
+    def start(*replies, get_reply=None, ssl_context=None, confirm_epoch=confirm_epoch, prove_freshness=prove_freshness):
         server = stack.enter_context(MockServer(("127.0.0.1", 0), MockHandler))
         remaining = itertools.chain(replies, itertools.cycle(replies[-1:]))
         server.get_reply = get_reply or (lambda request: next(remaining))
-        server.confirm_epoch = confirm_epoch
+        server.confirm_epoch, server.prove_freshness = confirm_epoch, prove_freshness
         server.requests, server.url = [], f"http://127.0.0.1:{server.server_port}"
         if ssl_context:
             server.socket = ssl_context.wrap_socket(server.socket, server_side=True)

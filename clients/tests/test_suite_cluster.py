@@ -64,6 +64,7 @@ def test_restart_in_the_middle_of_a_linked_group(driver, cluster, connect, start
 def test_altered_or_replayed_balance_is_never_returned(cluster, connect, start_server):
     payer, payee = itertools.islice(unused_accounts, 2)
     replies, balance = [], (OPENING_BALANCE + 1).to_bytes(16, "little")
+    start_server = partial(start_server, prove_freshness=partial(forward_request, cluster))
 
     def record_or_replay(request):
         if request.query != "Accounts":
@@ -87,7 +88,8 @@ def test_altered_or_replayed_balance_is_never_returned(cluster, connect, start_s
 @pytest.mark.parametrize("lie", ["status-404", "other-account", "replayed-denials"])
 def test_no_number_of_servers_can_deny_an_account(cluster, connect, start_server, lie):
     account, replies = next(unopened_accounts), {}
-    start_server = partial(start_server, confirm_epoch=partial(forward_request, cluster))
+    forward = partial(forward_request, cluster)
+    start_server = partial(start_server, confirm_epoch=forward, prove_freshness=forward)
 
     def record_reply(request):
         replies[request.query] = forward_request(cluster, request)
@@ -163,5 +165,5 @@ def test_read_passes_over_a_server_that_sends_one_byte_at_a_time(cluster, connec
                 handler.wfile.write(b"x")
                 time.sleep(0.1)
 
-    client = connect(start_server(stall_reply), cluster.urls["gateway"])
+    client = connect(start_server(stall_reply, prove_freshness=None), cluster.urls["gateway"])
     assert client.read_balance(next(unused_accounts), timeout=3) == OPENING_BALANCE

@@ -115,7 +115,7 @@ def test_current_verifiers_confirm_an_old_block_that_has_no_link(cluster, histor
         server = "verifier-2" if request.query == "Lookup" else "gateway"
         return 503 if request.query == "BoundaryLink" else forward_request(cluster, request, server)
 
-    gateway = start_server(get_reply=get_reply, confirm_epoch=None)
+    gateway = start_server(get_reply=get_reply, confirm_epoch=None, prove_freshness=None)
     client = connect(gateway)
     client.read_balance(1)
     assert client.look_up(history.transfer)[0].position == history.outcome.entry.position

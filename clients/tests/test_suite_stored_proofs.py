@@ -87,7 +87,9 @@ def test_lying_gateway_renews_no_forged_receipt(cluster, connect, start_server, 
         if renewed[-(length := 12 + 66 * count) :].startswith(struct.pack("<QI", epoch, count))
     )
     reply = encode_answer("Renewal", receipts.forged[:HEADER_BYTES] + renewal)
-    liar = start_server(get_reply=lambda it: reply if it.query == "Renewal" else forward_request(cluster, it))
+    liar = start_server(
+        get_reply=lambda it: reply if it.query == "Renewal" else forward_request(cluster, it), prove_freshness=None
+    )
     with pytest.raises(ClientError, match=r"^verification: .*forged"):
         connect(liar, cluster.urls["gateway"]).renew_receipt(receipts.forged)
     assert "Renewal" in [request.query for request in liar.requests]

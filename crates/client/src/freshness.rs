@@ -8,6 +8,7 @@
 //! A round counts only while its epoch is the latest known: a quorum of an epoch that has ended reports at least its
 //! boundary, and whoever knows that to be final knows the next epoch.
 
+mod prover;
 mod query_order;
 
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{FreshnessError, NodeError};
+pub use prover::{FreshnessProver, StatementTransport};
 use query_order::{QueryOrder, take_replacements};
 
 /// Limits one caller to at most 10,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
@@ -47,12 +49,14 @@ pub trait RoundTransport: Send + Sync + 'static {
     fn prefetch_finality(&self) {}
 }
 
+/// With its epoch.
+type SharedQueryOrder = Arc<Mutex<(u64, QueryOrder)>>;
+
 /// Runs one round for all the reads that arrived before it started. Rounds overlap.
 pub struct FreshnessRounds<T> {
     transport: T,
     schedule: Mutex<Schedule>,
-    /// With its epoch.
-    query_order: Mutex<(u64, QueryOrder)>,
+    query_order: SharedQueryOrder,
     /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
     confirmed: watch::Sender<(u64, u64)>,
 }
@@ -123,10 +127,19 @@ fn create_query_order(committee: &Committee) -> (u64, QueryOrder) {
     (committee.epoch, QueryOrder::new(committee, rand::random::<u16>().into()))
 }
 
+fn get_round_spacing(committee: &Committee) -> Duration {
+    MIN_ROUND_SPACING.max(ROUND_SPACING_PER_VERIFIER * committee.get_verifiers().len() as u32)
+}
+
 impl<T: RoundTransport> FreshnessRounds<T> {
     pub fn new(transport: T) -> Arc<Self> {
+        let query_order = Arc::new(Mutex::new(create_query_order(&transport.get_committee())));
+        Self::with_query_order(transport, query_order)
+    }
+
+    fn with_query_order(transport: T, query_order: SharedQueryOrder) -> Arc<Self> {
         Arc::new(Self {
-            query_order: Mutex::new(create_query_order(&transport.get_committee())),
+            query_order,
             transport,
             schedule: Mutex::default(),
             confirmed: watch::Sender::new((0, 0)),
@@ -192,8 +205,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     /// Returns the time at which the open round is due, if that is in the future.
     fn start_round_if_due(self: &Arc<Self>, schedule: &mut Schedule) -> Option<Instant> {
         let now = Instant::now();
-        let verifier_count = schedule.open_round.as_ref()?.committee.get_verifiers().len();
-        let spacing = MIN_ROUND_SPACING.max(ROUND_SPACING_PER_VERIFIER * verifier_count as u32);
+        let spacing = get_round_spacing(&schedule.open_round.as_ref()?.committee);
         let due_time = schedule.last_start_time.map(|time| time + spacing).filter(|time| now < *time);
         if let Some(round) = schedule.open_round.take_if(|_| due_time.is_none()) {
             schedule.last_start_time = Some(now);

@@ -27,6 +27,7 @@ mod epochs;
 mod error;
 mod evidence;
 mod follower;
+mod freshness;
 mod keyed;
 mod keyed_members;
 mod lookup;

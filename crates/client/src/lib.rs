@@ -41,7 +41,9 @@ pub use attestlog_types::receipt::UnknownReason;
 pub use clock::{generate_id, get_cluster_time_us, get_unix_time_us, set_cluster_time};
 pub use epoch_change::{EpochSubmitter, ReadinessSurvey};
 pub use error::{FreshnessError, LogChange, NodeError, ReadError, SubmitError};
-pub use freshness::{FreshnessRounds, RoundTransport, find_quorum_bound};
+pub use freshness::{
+    FreshnessProver, FreshnessRounds, RoundTransport, StatementTransport, find_quorum_bound,
+};
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{
     AccountRead, AccountsProof, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader,

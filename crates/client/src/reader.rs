@@ -39,7 +39,7 @@ pub use state::VerifiedManifest;
 
 use crate::clock::ClusterClock;
 use crate::cluster::Cluster;
-use crate::{FreshnessRounds, LogChange, NodeError, ReadError};
+use crate::{FreshnessProver, FreshnessRounds, LogChange, NodeError, ReadError};
 use accounts::AccountQueue;
 use connection::NodeConnection;
 pub(crate) use connections::Connections;
@@ -73,6 +73,7 @@ struct Shared {
     cluster: Arc<Cluster>,
     connections: Arc<Connections>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
+    prover: Arc<FreshnessProver<ClientTransport>>,
     rotation: AtomicUsize,
     renewal_cache: renewal::RenewalCache,
     clock: ClusterClock,
@@ -121,6 +122,7 @@ impl Reader {
         let transport = ClientTransport::new(connections.clone());
         let shared = Shared {
             connections,
+            prover: FreshnessProver::new(transport.clone()),
             rounds: FreshnessRounds::new(transport),
             cluster,
             rotation: AtomicUsize::new(rand::random::<u16>().into()),

@@ -5,8 +5,9 @@ use attestlog_clock::ClockMessage;
 use attestlog_consensus::{Message, TrafficClass};
 use attestlog_network::Lane;
 use attestlog_replica::StreamMessage;
+use attestlog_types::freshness_proof::CommitStatement;
 use attestlog_types::health::SurveyMessage;
-use attestlog_types::{DecodeError, NodeIndex};
+use attestlog_types::{DecodeError, Hash, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -27,11 +28,13 @@ pub enum PeerFrame {
     Survey(SurveyMessage),
 }
 
-/// `Query::CommitHeight` between nodes, for the freshness rounds that a node runs for its callers.
+/// `Query::CommitHeight` and `Query::CommitStatement` between nodes, for the freshness rounds that a node runs for its callers.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CommitHeightMessage {
     Request { request_id: u64 },
     Reply { request_id: u64, height: Option<u64> },
+    StatementRequest { request_id: u64, challenge: Hash },
+    StatementReply { request_id: u64, statement: Option<CommitStatement> },
 }
 
 impl FrameKind {

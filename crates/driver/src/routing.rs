@@ -4,6 +4,7 @@ use attestlog_catchup::SyncMessage;
 use attestlog_clock::ClockMessage;
 use attestlog_consensus::Input;
 use attestlog_replica::{Replica, StreamMessage};
+use attestlog_types::freshness_proof::CommitStatement;
 use attestlog_types::{DecodeError, NodeIndex};
 
 use crate::{CatchUpEvent, CommitHeightMessage, PeerFrame, ServerJob};
@@ -21,6 +22,11 @@ pub enum Delivery {
     CommitHeight {
         request_id: u64,
         height: Option<u64>,
+    },
+    /// Likewise.
+    CommitStatement {
+        request_id: u64,
+        statement: Option<CommitStatement>,
     },
     /// For this node's status. Each appears once.
     SilentVerifiers(Vec<NodeIndex>),
@@ -43,6 +49,13 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         }
         PeerFrame::CommitHeight(CommitHeightMessage::Reply { request_id, height }) => {
             Delivery::CommitHeight { request_id, height }
+        }
+        PeerFrame::CommitHeight(CommitHeightMessage::StatementRequest { request_id, challenge }) => {
+            let statement = replica.sign_commit_height(&challenge);
+            Delivery::Reply(CommitHeightMessage::StatementReply { request_id, statement })
+        }
+        PeerFrame::CommitHeight(CommitHeightMessage::StatementReply { request_id, statement }) => {
+            Delivery::CommitStatement { request_id, statement }
         }
         PeerFrame::Clock(message) => Delivery::Clock(message),
         PeerFrame::Survey(message) => Delivery::Survey(message),

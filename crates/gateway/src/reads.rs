@@ -164,7 +164,8 @@ impl VerifiedReads {
             Query::Holdings | Query::BasicHoldings => {
                 return Err(QueryError::Invalid("only nodes hold blocks".into()));
             }
-            Query::CommitHeight => {
+            Query::FreshnessProof { nonce } => Answer::FreshnessProof(reader.prove_freshness(nonce).await?),
+            Query::CommitHeight | Query::CommitStatement { .. } => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
             }
             Query::Accounts { ids, .. } => {

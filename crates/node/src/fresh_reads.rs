@@ -4,18 +4,20 @@ use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use attestlog_client::{NodeError, RoundTransport};
+use attestlog_client::{NodeError, RoundTransport, StatementTransport};
 use attestlog_driver::{CommitHeightMessage, PeerFrame};
 use attestlog_network::PeerNetwork;
+use attestlog_types::freshness_proof::CommitStatement;
 use attestlog_types::wire::QueryError;
-use attestlog_types::{Committee, NodeIndex};
+use attestlog_types::{Committee, Hash, NodeIndex};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::host::send_frame;
 use crate::shared::Shared;
 
-type ReplySender = oneshot::Sender<Option<u64>>;
+/// By verifier and request id.
+type OpenRequests<T> = Mutex<HashMap<(NodeIndex, u64), oneshot::Sender<Option<T>>>>;
 
 /// Matches the verifiers' replies to this node's requests, and sends its own replies.
 pub struct CommitHeightExchange {
@@ -23,13 +25,19 @@ pub struct CommitHeightExchange {
     network: OnceLock<PeerNetwork>,
     /// Starts at random, so that a reply that was queued for an earlier process matches no request.
     next_request_id: AtomicU64,
-    requests: Mutex<HashMap<(NodeIndex, u64), ReplySender>>,
+    requests: OpenRequests<u64>,
+    statement_requests: OpenRequests<CommitStatement>,
 }
 
 impl CommitHeightExchange {
     pub fn new() -> Self {
         let next_request_id = AtomicU64::new(rand::random());
-        Self { network: OnceLock::new(), next_request_id, requests: Mutex::default() }
+        Self {
+            network: OnceLock::new(),
+            next_request_id,
+            requests: Mutex::default(),
+            statement_requests: Mutex::default(),
+        }
     }
 
     pub fn set_network(&self, network: PeerNetwork) {
@@ -44,19 +52,32 @@ impl CommitHeightExchange {
     }
 
     pub fn handle_reply(&self, verifier: NodeIndex, request_id: u64, height: Option<u64>) {
-        if let Some(sender) = self.requests.lock().remove(&(verifier, request_id)) {
-            // The round may have ended.
-            let _ = sender.send(height);
-        }
+        complete_request(&self.requests, (verifier, request_id), height);
     }
 
-    async fn query_verifier(&self, verifier: NodeIndex) -> Option<u64> {
+    pub fn handle_statement(&self, verifier: NodeIndex, request_id: u64, statement: Option<CommitStatement>) {
+        complete_request(&self.statement_requests, (verifier, request_id), statement);
+    }
+
+    async fn query_verifier<T>(
+        &self,
+        verifier: NodeIndex,
+        requests: &OpenRequests<T>,
+        create_message: impl FnOnce(u64) -> CommitHeightMessage,
+    ) -> Option<T> {
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let (sender, receiver) = oneshot::channel();
-        self.requests.lock().insert((verifier, request_id), sender);
-        let _cleanup = scopeguard::guard((), |()| drop(self.requests.lock().remove(&(verifier, request_id))));
-        self.send_message(verifier, CommitHeightMessage::Request { request_id });
+        requests.lock().insert((verifier, request_id), sender);
+        let _cleanup = scopeguard::guard((), |()| drop(requests.lock().remove(&(verifier, request_id))));
+        self.send_message(verifier, create_message(request_id));
         receiver.await.ok().flatten()
+    }
+}
+
+fn complete_request<T>(requests: &OpenRequests<T>, key: (NodeIndex, u64), reply: Option<T>) {
+    if let Some(sender) = requests.lock().remove(&key) {
+        // The round may have ended.
+        let _ = sender.send(reply);
     }
 }
 
@@ -68,9 +89,11 @@ impl RoundTransport for PeerTransport {
     }
 
     async fn query_commit_height(&self, verifier: NodeIndex) -> Result<u64, NodeError> {
+        let (exchange, create_message) =
+            (&self.0.commit_heights, |request_id| CommitHeightMessage::Request { request_id });
         let height = match verifier == self.0.replica.node {
             true => self.0.replica.get_commit_height(),
-            false => self.0.commit_heights.query_verifier(verifier).await,
+            false => exchange.query_verifier(verifier, &exchange.requests, create_message).await,
         };
         Ok(height.ok_or(QueryError::NotReady)?)
     }
@@ -82,5 +105,21 @@ impl RoundTransport for PeerTransport {
         let epoch = self.0.replica.chain.get_head().get_child_epoch();
         let _ =
             self.0.membership.subscribe().wait_for(|membership| membership.committee.epoch >= epoch).await;
+    }
+}
+
+impl StatementTransport for PeerTransport {
+    async fn query_commit_statement(
+        &self,
+        verifier: NodeIndex,
+        challenge: Hash,
+    ) -> Result<CommitStatement, NodeError> {
+        let exchange = &self.0.commit_heights;
+        let create_message = |request_id| CommitHeightMessage::StatementRequest { request_id, challenge };
+        let statement = match verifier == self.0.replica.node {
+            true => self.0.replica.sign_commit_height(&challenge),
+            false => exchange.query_verifier(verifier, &exchange.statement_requests, create_message).await,
+        };
+        Ok(statement.ok_or(QueryError::NotReady)?)
     }
 }

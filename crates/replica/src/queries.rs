@@ -6,11 +6,12 @@ use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
 use attestlog_types::epoch::EpochConfirmation;
+use attestlog_types::freshness_proof::CommitStatement;
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::holdings::has_overlap;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
-use attestlog_types::{Certificate, FinalityProof, Header, NodeIndex, Phase, Vote};
+use attestlog_types::{Certificate, FinalityProof, Hash, Header, NodeIndex, Phase, Vote};
 
 use crate::Replica;
 
@@ -120,7 +121,12 @@ impl Replica {
                 let height = self.get_commit_height().ok_or(QueryError::NotReady)?;
                 return Ok(QueryReply { height: 0, answer: Answer::CommitHeight(height) });
             }
-            Query::Status
+            Query::CommitStatement { challenge } => {
+                let statement = self.sign_commit_height(challenge).ok_or(QueryError::NotReady)?;
+                return Ok(QueryReply { height: 0, answer: Answer::CommitStatement(statement) });
+            }
+            Query::FreshnessProof { .. }
+            | Query::Status
             | Query::Reports
             | Query::Holdings
             | Query::BasicHoldings
@@ -188,6 +194,13 @@ impl Replica {
             .is_verifier(self.node)
             .then(|| HeaderConfirmation::sign(committee, self.node, key, &header));
         Ok(Answer::HeaderConfirmations(Vec::from_iter(confirmation)))
+    }
+
+    /// Returns this verifier's part of a signed freshness round, or `None` if it must not count.
+    pub fn sign_commit_height(&self, challenge: &Hash) -> Option<CommitStatement> {
+        let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
+        let height = self.get_commit_height().filter(|_| committee.is_verifier(self.node))?;
+        Some(CommitStatement::sign(committee, self.node, key, challenge, height))
     }
 
     fn confirm_epoch(&self, nonce: &[u8; 16]) -> Answer {

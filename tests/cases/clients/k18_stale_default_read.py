@@ -1,42 +1,47 @@
 """A default read must reflect the earlier receipt of another client, or fail.
 
-A proxy in front of the gateway repeats its first reply to a fresh query. The client also has the URLs of all nodes.
+A proxy in front of the gateway repeats its first reply to a balance query, and in a second run also that to every other
+query. The client also has the URLs of all nodes.
 With --control, the proxy repeats nothing.
 """
-
-import time
 
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, forward_request, start_cluster, start_proxy
 
-IS_EXPECTED_TO_FAIL = True
+ACCOUNTS_QUERY_TAG = 11
 
 
 def find_faults(is_control):
-    from attestlog import UnavailableError, create_transfer
+    from attestlog import create_transfer
 
-    first_replies = {}
+    def create_handler(is_repeated):
+        first_replies = {}
 
-    def handle_request(method, path, headers, body):
-        reply = forward_request(status["gateway_url"], method, path, headers, body)
-        return first_replies.setdefault(path, reply) if path == "/v1/query?fresh=true" and not is_control else reply
+        def handle_request(method, path, headers, body):
+            reply = forward_request(status["gateway_url"], method, path, headers, body)
+            # The body is min_height u64 and the query's tag.
+            if path.startswith("/v1/query") and is_repeated(body[8]) and not is_control:
+                return first_replies.setdefault(body[8], reply)
+            return reply
 
-    with start_cluster() as status, start_proxy(handle_request) as proxy_url:
+        return handle_request
+
+    with (
+        start_cluster() as status,
+        start_proxy(create_handler(lambda tag: tag == ACCOUNTS_QUERY_TAG)) as first_url,
+        start_proxy(create_handler(lambda tag: True), port_offset=91) as second_url,
+    ):
         nodes = {"node_urls": [node["url"] for node in status["nodes"]], "node_token": status["token"]}
-        reader = create_client(status, gateway_urls=[proxy_url], **nodes)
-        reader.read_account(1)
+        readers = [create_client(status, gateway_urls=[url], **nodes) for url in (first_url, second_url)]
+        for reader in readers:
+            reader.read_account(1)
         height = create_client(status).submit_operation(create_transfer(1, 2, 1_000_000)).entry.height
-        time.sleep(10)
-        try:
-            account = reader.read_account(1)
-        except UnavailableError:
-            return []
-    if account.height < height:
-        return [
-            f"10 s after a receipt at height {height}, the read gave {account.balance} at height "
-            f"{account.height}, expected 0"
-        ]
-    return []
+        accounts = [reader.read_account(1) for reader in readers]
+    return [
+        f"after a receipt at height {height}, the read gave {account.balance} at height {account.height}, expected 0"
+        for account in accounts
+        if account.height < height
+    ]
 
 
 if __name__ == "__main__":

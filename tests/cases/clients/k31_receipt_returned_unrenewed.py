@@ -9,7 +9,6 @@ import struct
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, forward_request, run_command, start_cluster, start_proxy
 
-IS_EXPECTED_TO_FAIL = True
 EPOCH_PROOFS_QUERY_TAG = 17
 
 

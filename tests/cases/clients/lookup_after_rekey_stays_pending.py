@@ -10,7 +10,6 @@ import attestlog
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, forward_request, run_command, start_cluster, start_proxy
 
-IS_EXPECTED_TO_FAIL = True
 PAYMENT_COUNT = 800
 LOOKUP_COUNT = 200
 ROUND_TRIP_SECONDS = 0.02

@@ -9,8 +9,6 @@ import subprocess
 from case_support import BINARY, IS_CONTROL, run_case
 from clients_support import generate_id, run_command, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults(is_control):
     with start_cluster() as status:

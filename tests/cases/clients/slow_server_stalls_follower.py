@@ -11,7 +11,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, forward_request, start_cluster, start_proxy
 
-IS_EXPECTED_TO_FAIL = True
 BLOCKS_QUERY_TAG = 4
 TIMEOUT_SECONDS = 30
 

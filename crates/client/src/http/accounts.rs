@@ -38,7 +38,8 @@ pub(super) struct AccountRequest {
 
 impl SharedRequest for AccountRequest {
     type Item = u64;
-    type Reply = HashMap<u64, AccountRead>;
+    /// The accounts that exist, and the lowest height at which the others must be denied.
+    type Reply = (HashMap<u64, AccountRead>, u64);
     const MAX_ITEMS: usize = MAX_ACCOUNT_IDS;
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self> {
@@ -50,15 +51,16 @@ impl SharedRequest for AccountRequest {
         ids.dedup();
         // Loaded after each of the reads began, so it covers every receipt that their callers had seen.
         let min_height = self.min_height.max(server.trust.get_verified_height());
+        let bound = server.fetch_height_bound(min_height, self.is_fresh).await?;
         let query = Query::Accounts { ids: ids.clone(), certificate: None };
         let Answer::Accounts { proof, finality: Some(mut finality) } =
-            server.send_query(min_height, self.is_fresh, query).await?
+            server.send_query(bound.min_height, false, query).await?
         else {
             return Err(ServerError::new_mismatch());
         };
-        check_min_height(finality.header.height, min_height)?;
         server.verify_finality(&mut finality).await?;
-        let Some(proof) = proof else { return Ok(HashMap::new()) };
+        server.check_height_bound(bound, finality.header.height)?;
+        let Some(proof) = proof else { return Ok((HashMap::new(), bound.min_height)) };
         if proof.slots.len() > ids.len() {
             return Err(ServerError::new_mismatch());
         }
@@ -68,28 +70,26 @@ impl SharedRequest for AccountRequest {
             let proof = BalanceProof { finality, account: accounts.extract_proof(account.id)? };
             Some((account.id, AccountRead { state, proof }))
         };
-        Ok(accounts.iter_states().filter_map(prove_account).collect())
+        Ok((accounts.iter_states().filter_map(prove_account).collect(), bound.min_height))
     }
 }
 
 /// The signed denials of one account, from any number of servers.
 struct Denials {
     request: DenialRequest,
-    min_height: u64,
     /// Each with its epoch.
     verifiers: Mutex<BTreeSet<(u64, NodeIndex)>>,
 }
 
 impl Denials {
     /// Fails unless a blocking set has now denied the account.
-    async fn ask_server(&self, server: &Server, is_fresh: bool) -> Result<(), ServerError> {
+    async fn ask_server(&self, server: &Server, min_height: u64) -> Result<(), ServerError> {
         let query = Query::AccountDenials(self.request);
-        let Answer::AccountDenials(denials) = server.send_query(self.min_height, is_fresh, query).await?
-        else {
+        let Answer::AccountDenials(denials) = server.send_query(min_height, false, query).await? else {
             return Err(ServerError::new_mismatch());
         };
         check_statement_count(denials.len(), 1)?;
-        denials.iter().try_for_each(|denial| check_min_height(denial.height, self.min_height))?;
+        denials.iter().try_for_each(|denial| check_min_height(denial.height, min_height))?;
         let verify_all =
             |committee: &Committee| denials.iter().try_for_each(|it| it.verify(committee, &self.request));
         let committee = server.verify_statements(verify_all).await?;
@@ -111,17 +111,17 @@ impl Client {
         let request = AccountRequest { is_fresh: self.is_fresh(), min_height };
         let denials = &Denials {
             request: DenialRequest { account: id, nonce: read_random_bytes() },
-            min_height: self.get_floor_height(),
             verifiers: Mutex::default(),
         };
         let read = |server, _| async move {
-            let accounts = match min_height {
+            let reply = match min_height {
                 0 => send_shared(server, request, vec![id]).await?,
                 _ => Arc::new(request.send_items(server, vec![id]).await?),
             };
+            let (accounts, denial_height) = &*reply;
             match accounts.get(&id) {
                 Some(account) => Ok(Some(account.clone())),
-                None => denials.ask_server(server, request.is_fresh).await.map(|()| None),
+                None => denials.ask_server(server, *denial_height).await.map(|()| None),
             }
         };
         self.run_checked_read(read).await

@@ -5,14 +5,19 @@ use std::time::Duration;
 
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Block, Header};
+use bytes::Bytes;
+use tokio::time::Instant;
 
-use super::error::{ServerError, check_min_height};
+use super::error::ServerError;
 use super::server::Server;
 use super::{Client, ClientError};
-use crate::block_checks::{check_header_chain, decode_blocks};
+use crate::block_checks::{check_header_chain, decode_blocks, is_recent};
+use crate::get_cluster_time_us;
 
 /// About 40,000 entries, which share one certificate check.
 pub(super) const RUN_BYTES: u32 = 1 << 20;
+/// A server that takes longer for a run may not keep up with the log.
+const MAX_RUN_DURATION: Duration = Duration::from_secs(1);
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
 
 impl Server {
@@ -22,13 +27,29 @@ impl Server {
         is_fresh: bool,
         selector: BlockSelector,
     ) -> Result<Header, ServerError> {
+        let bound = self.fetch_height_bound(min_height, is_fresh).await?;
         let Answer::Finality(mut proof) =
-            self.send_query(min_height, is_fresh, Query::Finality(selector)).await?
+            self.send_query(bound.min_height, false, Query::Finality(selector)).await?
         else {
             return Err(ServerError::new_mismatch());
         };
+        let header = &proof.header;
+        let is_selected = match selector {
+            BlockSelector::Latest => true,
+            BlockSelector::Height(height) => header.height == height,
+            BlockSelector::Position(position) => {
+                (header.first_position..header.get_end_position()).contains(&position)
+            }
+            BlockSelector::TimeUs(time_us) => header.timestamp_us <= time_us,
+        };
+        if !is_selected {
+            return Err(ServerError::InvalidReply(format!(
+                "the block at height {} is not {selector:?}",
+                header.height
+            )));
+        }
         self.verify_finality(&mut proof).await?;
-        check_min_height(proof.header.height, min_height)?;
+        self.check_height_bound(bound, proof.header.height)?;
         Ok(proof.header)
     }
 
@@ -40,10 +61,17 @@ impl Server {
         attempt_duration: Duration,
     ) -> Result<Vec<Arc<Block>>, ServerError> {
         let wait_ms = MAX_POLL_DURATION.min(attempt_duration / 4).as_millis() as u32;
+        let start_time = Instant::now();
         match self.send_query(0, false, Query::Blocks { from_height, max_bytes, wait_ms }).await? {
             Answer::Blocks { blocks, finality: Some(mut finality) } => {
                 check_header_chain(from_height, &blocks, &finality.header)?;
                 self.verify_finality(&mut finality).await?;
+                // Valid blocks may still arrive more slowly than the log grows, so the next request tries another server.
+                let is_small = blocks.iter().map(Bytes::len).sum::<usize>() < max_bytes as usize / 2;
+                let is_slow = is_small || start_time.elapsed() > MAX_RUN_DURATION;
+                if is_slow && !is_recent(&finality.header, get_cluster_time_us()) {
+                    self.lower_priority();
+                }
                 let decoding = tokio::task::spawn_blocking(|| decode_blocks(blocks));
                 Ok(decoding.await.map_err(|error| ServerError::new_unavailable(error.to_string()))??)
             }

@@ -3,13 +3,15 @@
 //! The client sees single headers, and no connection tells it of a restore, since gateways restart behind load
 //! balancers. But a restore leaves a pause between block times. So a read checks the header before each pause again.
 
-use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use attestlog_types::Header;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, encode_frame};
-use tokio::time::Instant;
+use futures_util::future::{BoxFuture, join_all};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, timeout};
 
 use super::error::ServerError;
 use super::server::Server;
@@ -18,8 +20,13 @@ use crate::{LogChange, Outcome, ReadError};
 
 /// Less than any restore takes.
 const MIN_PAUSE: Duration = Duration::from_secs(2);
-/// A client that only submits keeps the headers before its longest pauses, so that a submission needs no query.
-const MAX_UNCHECKED_HEADERS: usize = 8;
+/// A client that only submits checks its oldest headers in the background once it has more.
+const MAX_WAITING_HEADERS: usize = 8;
+/// Reached only while those checks fail, as with a token that cannot read.
+const MAX_UNCHECKED_HEADERS: usize = 64;
+/// Above the time that a gateway waits for a silent node.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(6);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct LogContinuity(Mutex<State>);
@@ -28,9 +35,15 @@ pub(super) struct LogContinuity(Mutex<State>);
 struct State {
     /// The verified header with the latest timestamp, and when it arrived.
     latest: Option<(Header, Instant)>,
-    /// Each with the microseconds until the next verified header, longest first.
-    unchecked: Vec<(Header, u64)>,
+    /// Oldest first. One that no server could supply has the time of its next check, which no read waits for.
+    unchecked: VecDeque<(Header, Option<Instant>)>,
     replaced_height: Option<u64>,
+}
+
+impl State {
+    fn iter_waiting_headers(&self) -> impl DoubleEndedIterator<Item = Header> {
+        self.unchecked.iter().filter(|(_, retry_time)| retry_time.is_none()).map(|(header, _)| *header)
+    }
 }
 
 impl LogContinuity {
@@ -39,21 +52,24 @@ impl LogContinuity {
     }
 
     /// A replaced log has only earlier timestamps, so a server that still holds one cannot stop the client.
-    pub fn record_header(&self, header: &Header) {
-        let state = &mut *self.lock_state();
+    /// Returns the headers that must be checked now.
+    fn record_header(&self, header: &Header) -> Vec<Header> {
+        let (state, mut due_headers) = (&mut *self.lock_state(), Vec::new());
         if let Some((latest, _)) = state.latest {
             let pause_us = header.timestamp_us.saturating_sub(latest.timestamp_us);
             if pause_us == 0 {
-                return;
+                return due_headers;
             } else if header.height <= latest.height {
                 state.replaced_height.get_or_insert(latest.height);
             } else if Duration::from_micros(pause_us) >= MIN_PAUSE {
-                state.unchecked.insert(0, (latest, pause_us));
-                state.unchecked.sort_by_key(|(_, pause_us)| Reverse(*pause_us));
-                state.unchecked.truncate(MAX_UNCHECKED_HEADERS);
+                state.unchecked.drain(..(state.unchecked.len() + 1).saturating_sub(MAX_UNCHECKED_HEADERS));
+                state.unchecked.push_back((latest, None));
+                // Two for each new one, so that the list shrinks again after failures.
+                due_headers.extend(state.iter_waiting_headers().rev().skip(MAX_WAITING_HEADERS).take(2));
             }
         }
         state.latest = Some((*header, Instant::now()));
+        due_headers
     }
 
     fn check_log_unchanged(&self) -> Result<(), ClientError> {
@@ -64,40 +80,109 @@ impl LogContinuity {
         )))
     }
 
-    fn find_unchecked_header(&self) -> Option<Header> {
-        self.lock_state().unchecked.first().map(|(header, _)| *header)
+    /// Returns the headers whose check a read waits for, and those whose next check is due.
+    fn take_due_headers(&self) -> (Vec<Header>, Vec<Header>) {
+        let (state, now, mut retried_headers) = (&mut *self.lock_state(), Instant::now(), Vec::new());
+        for (header, retry_time) in &mut state.unchecked {
+            if retry_time.is_some_and(|time| time <= now) {
+                *retry_time = Some(now + RETRY_INTERVAL);
+                retried_headers.push(*header);
+            }
+        }
+        (state.iter_waiting_headers().collect(), retried_headers)
     }
 }
 
+/// What a server has at a final height.
+enum HeldHeader {
+    Present(Box<Header>),
+    Pruned,
+    /// A gateway says so while a node that may hold the block does not answer.
+    Unavailable(QueryError),
+}
+
 impl Server {
+    /// Call it with each verified header of a reply.
+    pub(super) fn record_header(&self, header: &Header) {
+        let due_headers = self.trust.continuity.record_header(header);
+        if !due_headers.is_empty() {
+            // This server may be one that takes only submissions.
+            let servers = self.trust.epoch_confirmer.list_servers();
+            tokio::spawn(async move {
+                for server in servers {
+                    if server.check_headers(due_headers.clone()).await.is_ok() {
+                        return;
+                    }
+                }
+            });
+        }
+    }
+
     /// Returns the verified header at `height`, or `None` if this server says that it is pruned.
     pub(super) async fn fetch_retained_header(&self, height: u64) -> Result<Option<Header>, ServerError> {
+        match self.fetch_held_header(height).await? {
+            HeldHeader::Present(header) => Ok(Some(*header)),
+            HeldHeader::Pruned => Ok(None),
+            HeldHeader::Unavailable(error) => Err(error.into()),
+        }
+    }
+
+    async fn fetch_held_header(&self, height: u64) -> Result<HeldHeader, ServerError> {
         let request = encode_frame(&(height, Query::Finality(BlockSelector::Height(height))));
-        let reply: Result<QueryReply, QueryError> = self.post_request("/v1/query", request).await?;
-        match reply.map(|reply| reply.answer) {
+        let reply =
+            timeout(CHECK_TIMEOUT, self.post_request::<Result<QueryReply, QueryError>>("/v1/query", request));
+        match reply.await.map_err(|_| ServerError::Timeout)??.map(|reply| reply.answer) {
             Ok(Answer::Finality(mut proof)) if proof.header.height == height => {
                 self.verify_finality(&mut proof).await?;
-                Ok(Some(proof.header))
+                Ok(HeldHeader::Present(Box::new(proof.header)))
             }
             Ok(_) => Err(ServerError::new_mismatch()),
-            Err(QueryError::Pruned(_)) => Ok(None),
+            Err(QueryError::Pruned(_)) => Ok(HeldHeader::Pruned),
+            Err(error @ QueryError::Unavailable(_)) => Ok(HeldHeader::Unavailable(error)),
             Err(error) => Err(error.into()),
         }
     }
 
-    /// Compares the unchecked headers with this server's log.
-    async fn check_earlier_headers(&self) -> Result<(), ServerError> {
-        let continuity = &self.trust.continuity;
-        while let Some(known) = continuity.find_unchecked_header() {
-            if let Some(header) = self.fetch_retained_header(known.height).await?.filter(|it| *it != known) {
-                if header.timestamp_us <= known.timestamp_us {
-                    let message = format!("the block at height {} is of a replaced log", known.height);
-                    return Err(ServerError::InvalidReply(message));
-                }
-                continuity.lock_state().replaced_height.get_or_insert(known.height);
+    /// Compares `headers` with this server's log. Boxed, since verifying a header can start it.
+    fn check_headers(self: Arc<Self>, headers: Vec<Header>) -> BoxFuture<'static, Result<(), ServerError>> {
+        Box::pin(async move {
+            join_all(headers.iter().map(|known| self.check_header(known))).await.into_iter().collect()
+        })
+    }
+
+    async fn check_header(&self, known: &Header) -> Result<(), ServerError> {
+        let mut held = self.fetch_held_header(known.height).await?;
+        // One server's lack of the block does not dismiss it.
+        let servers = self.trust.epoch_confirmer.list_servers();
+        let other_servers = servers.iter().filter(|server| server.url != self.url);
+        let mut replies =
+            FuturesUnordered::from_iter(other_servers.map(|it| it.fetch_held_header(known.height)));
+        while !matches!(held, HeldHeader::Present(_))
+            && let Some(reply) = replies.next().await
+        {
+            match reply {
+                Ok(HeldHeader::Pruned) => {}
+                Ok(other) => held = other,
+                Err(error) => held = HeldHeader::Unavailable(QueryError::Unavailable(error.to_string())),
             }
-            continuity.lock_state().unchecked.retain(|(header, _)| *header != known);
         }
+        let state = &mut *self.trust.continuity.lock_state();
+        match held {
+            HeldHeader::Unavailable(_) => {
+                let unchecked = state.unchecked.iter_mut().filter(|(header, _)| header == known);
+                unchecked.for_each(|(_, retry_time)| *retry_time = Some(Instant::now() + RETRY_INTERVAL));
+                return Ok(());
+            }
+            HeldHeader::Present(header) if header.timestamp_us > known.timestamp_us => {
+                state.replaced_height.get_or_insert(known.height);
+            }
+            HeldHeader::Present(header) if *header != *known => {
+                let message = format!("the block at height {} is of a replaced log", known.height);
+                return Err(ServerError::InvalidReply(message));
+            }
+            HeldHeader::Present(_) | HeldHeader::Pruned => {}
+        }
+        state.unchecked.retain(|(header, _)| header != known);
         Ok(())
     }
 }
@@ -114,9 +199,14 @@ impl Client {
             let reply = read(server, duration);
             async move {
                 let value = reply.await?;
-                // Boxed, since it is rare and would enlarge the future of every read.
-                if continuity.find_unchecked_header().is_some() {
-                    Box::pin(server.check_earlier_headers()).await?;
+                let (waiting_headers, retried_headers) = continuity.take_due_headers();
+                if !retried_headers.is_empty() {
+                    tokio::spawn(server.clone().check_headers(retried_headers));
+                }
+                if !waiting_headers.is_empty() {
+                    // It outlives a call whose timeout is shorter than a gateway's wait for a silent node.
+                    let check = tokio::spawn(server.clone().check_headers(waiting_headers));
+                    check.await.map_err(|error| ServerError::new_unavailable(error.to_string()))??;
                 }
                 Ok(value)
             }
@@ -132,7 +222,10 @@ impl Client {
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let continuity = &self.shared.trust.continuity;
-        let has_paused = continuity.lock_state().latest.is_some_and(|(_, time)| time.elapsed() >= MIN_PAUSE);
+        let has_paused = {
+            let state = continuity.lock_state();
+            state.latest.is_some_and(|(_, time)| time.elapsed() >= MIN_PAUSE) || !state.unchecked.is_empty()
+        };
         if has_paused && reports.iter().any(|report| matches!(report.outcome, Outcome::Expired)) {
             self.clone().with_timeout(deadline.saturating_duration_since(Instant::now())).read_head().await?;
         }

@@ -32,6 +32,11 @@ impl EpochConfirmer {
         self.servers.get_or_init(|| servers.iter().map(Arc::downgrade).collect());
     }
 
+    /// Returns the client's servers for reads.
+    pub fn list_servers(&self) -> Vec<Arc<Server>> {
+        self.servers.get().into_iter().flatten().filter_map(Weak::upgrade).collect()
+    }
+
     fn is_confirmed(&self, epoch: u64) -> bool {
         let confirmation = *self.last_confirmation.lock().expect("no holder panics");
         confirmation
@@ -46,7 +51,7 @@ impl Server {
         let verifier = &self.trust.verifier;
         let mut result = verifier.verify_finality(proof, false);
         if matches!(result, Err(VerifyError::UnknownEpoch { .. })) {
-            Box::pin(self.fetch_epochs(false)).await?;
+            Box::pin(self.fetch_epochs()).await?;
             result = verifier.verify_finality(proof, false);
         }
         match result {
@@ -56,7 +61,7 @@ impl Server {
             }
             result => result?,
         }
-        self.trust.continuity.record_header(&proof.header);
+        self.record_header(&proof.header);
         self.trust.raise_verified_height(proof.header.height);
         Ok(())
     }
@@ -83,7 +88,7 @@ impl Server {
     async fn confirm_epoch(&self, committee: &Committee) -> bool {
         let (confirmer, nonce, start_time) =
             (&self.trust.epoch_confirmer, read_random_bytes(), Instant::now());
-        let servers = Vec::from_iter(confirmer.servers.get().into_iter().flatten().filter_map(Weak::upgrade));
+        let servers = confirmer.list_servers();
         let other_servers = servers.iter().filter(|server| server.url != self.url);
         let mut replies =
             FuturesUnordered::from_iter(other_servers.map(|it| it.fetch_confirmations(committee, nonce)));
@@ -128,17 +133,17 @@ impl Server {
         if let Ok(committee) = verify_latest() {
             return Ok(committee);
         }
-        Box::pin(self.fetch_epochs(false)).await?;
+        Box::pin(self.fetch_epochs()).await?;
         Ok(verify_latest()?)
     }
 
     /// Proofs that end below a required checkpoint are dropped, since they may belong to a second history.
-    pub(super) async fn fetch_epochs(&self, is_fresh: bool) -> Result<(), ServerError> {
+    pub(super) async fn fetch_epochs(&self) -> Result<(), ServerError> {
         let mut epochs = self.trust.verifier.get_epochs();
         loop {
             let from_epoch = epochs.get_latest().epoch;
             let Answer::EpochProofs(proofs) =
-                self.send_query(0, is_fresh, Query::EpochProofs { from_epoch }).await?
+                self.send_query(0, false, Query::EpochProofs { from_epoch }).await?
             else {
                 return Err(ServerError::new_mismatch());
             };

@@ -6,11 +6,15 @@ use std::sync::Arc;
 use attestlog_types::wire::{MAX_LOOKUP_IDS, RelayedAnswer, encode_frame};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, TransferId};
 use bytes::Bytes;
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use super::epochs::check_statement_count;
 use super::error::{ServerError, quote_text};
 use super::server::Server;
 use crate::Receipt;
+
+/// A node's receipt of a retired epoch needs a further request, for the link to that epoch's boundary.
+const MAX_CONCURRENT_LINKS: usize = 32;
 
 /// An outcome with its receipt in both forms.
 #[derive(Clone)]
@@ -53,9 +57,12 @@ impl Evidence {
         let unavailable_ids = answer.unavailable.into_iter().filter(|id| !pruned_ids.contains(id)).collect();
         let mut evidence =
             Self { pruned_ids, unavailable_ids, detail: quote_text(&detail), ..Self::default() };
-        for mut receipt in answer.receipts {
+        let verify_receipt = |mut receipt: BlockReceipt| async move {
             receipt.check_inclusion()?;
-            server.verify_finality(&mut receipt.finality).await?;
+            server.verify_finality(&mut receipt.finality).await.map(|()| receipt)
+        };
+        let mut receipts = stream::iter(answer.receipts).map(verify_receipt).buffered(MAX_CONCURRENT_LINKS);
+        while let Some(receipt) = receipts.try_next().await? {
             evidence.add_receipt(Arc::new(receipt));
         }
         let statements = Vec::from_iter(answer.absence.into_iter().chain(expiry_proof).map(Arc::new));

@@ -130,13 +130,7 @@ impl FollowerState {
                 if head.get_end_position() <= position {
                     return Ok(Poll::Start(head));
                 }
-                let header = server.fetch_header(0, false, BlockSelector::Position(position)).await?;
-                if !(header.first_position..header.get_end_position()).contains(&position) {
-                    let message =
-                        format!("the block at height {} does not hold position {position}", header.height);
-                    return Err(ServerError::InvalidReply(message));
-                }
-                header.height
+                server.fetch_header(0, false, BlockSelector::Position(position)).await?.height
             }
             (None, height) => height,
         };
@@ -144,10 +138,19 @@ impl FollowerState {
         if !blocks.is_empty() {
             return Ok(Poll::Blocks(blocks));
         }
-        // Nothing proves the end of the log, so the next poll asks another server. One that is cut off would seem
-        // idle for ever, and fails the freshness round.
+        // Only a freshness round proves the end of the log. Without one, a server that is cut off would seem idle for ever.
         server.lower_priority();
-        server.fetch_header(0, is_fresh, BlockSelector::Latest).await.map(Poll::Head)
+        let head = server.fetch_header(0, is_fresh, BlockSelector::Latest).await?;
+        if head.height < from_height {
+            return Ok(Poll::Head(head));
+        }
+        let blocks = server.fetch_blocks(from_height, RUN_BYTES, duration).await?;
+        if blocks.is_empty() {
+            return Err(ServerError::Inconclusive(format!(
+                "the block at the final height {from_height} was withheld"
+            )));
+        }
+        Ok(Poll::Blocks(blocks))
     }
 
     fn add_blocks(&mut self, mut blocks: Vec<Arc<Block>>) -> Result<EntryBatch, ClientError> {

@@ -2,7 +2,7 @@
 
 use attestlog_types::VerifyError;
 use attestlog_types::renewal::RenewedHeader;
-use attestlog_types::wire::{Answer, Query};
+use attestlog_types::wire::{Answer, BlockSelector, Query};
 
 use super::error::ServerError;
 use super::server::Server;
@@ -25,12 +25,9 @@ impl Server {
     }
 
     /// The inner error is the receipt's, which no other server changes.
-    async fn renew_receipt(
-        &self,
-        receipt: &[u8],
-        is_fresh: bool,
-    ) -> Result<Result<Vec<u8>, ClientError>, ServerError> {
-        self.fetch_epochs(is_fresh).await?;
+    async fn renew_receipt(&self, receipt: &[u8]) -> Result<Result<Vec<u8>, ClientError>, ServerError> {
+        // No later epoch proof does not show that there is none. A fresh head does.
+        self.fetch_header(0, true, BlockSelector::Latest).await?;
         let epochs = self.trust.verifier.get_epochs();
         let mut result = renew_receipt(&epochs, receipt, |height| self.fetch_renewal(height)).await;
         if result.as_ref().is_ok_and(|renewed| renewed == receipt) {
@@ -61,7 +58,6 @@ impl Client {
         // The readers begin with the gateways, and their failures do not delay submissions.
         let pool =
             super::ServerPool { servers: self.shared.readers.servers[..gateways.servers.len()].to_vec() };
-        pool.run_read(self.create_deadline(), |server, _| server.renew_receipt(receipt, self.is_fresh()))
-            .await?
+        pool.run_read(self.create_deadline(), |server, _| server.renew_receipt(receipt)).await?
     }
 }

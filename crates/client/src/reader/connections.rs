@@ -108,21 +108,43 @@ impl Connections {
                     }
                 }
                 Err(VerifyError::RetiredEpoch { .. }) => return self.link_to_boundary(node, proof).await,
-                result => return Ok(result?),
+                Err(error) => return Err(error.into()),
+                Ok(()) => break,
             }
+        }
+        // This process verified the certificate before its keys retired, but whoever gets the proof next has not.
+        if self.cluster.get_epochs().check_certifying_keys(proof.get_certified_header()).is_err() {
+            // Without a link the proof is still good for this process.
+            self.append_boundary_link(node, proof).await?.ok();
+        }
+        Ok(())
+    }
+
+    /// The inner error says why `node` has no link.
+    async fn append_boundary_link(
+        &self,
+        node: NodeIndex,
+        proof: &mut FinalityProof,
+    ) -> Result<Result<(), NodeError>, NodeError> {
+        let header = *proof.get_certified_header();
+        let query = Query::BoundaryLink { height: header.height };
+        match self.get_connection(node).send_request(0, query).await.map(|reply| reply.answer) {
+            Ok(Answer::Finality(link))
+                if link.header == header && link.get_certified_header().is_boundary() =>
+            {
+                proof.descendants.extend(link.descendants);
+                proof.certificate = link.certificate;
+                Ok(Ok(self.cluster.check_finality(proof)?))
+            }
+            Ok(_) => Err(NodeError::InvalidReply(format!("expected a link from height {}", header.height))),
+            Err(error) => Ok(Err(error)),
         }
     }
 
     async fn link_to_boundary(&self, node: NodeIndex, proof: &mut FinalityProof) -> Result<(), NodeError> {
         let header = *proof.get_certified_header();
-        let query = Query::BoundaryLink { height: header.height };
-        match self.get_connection(node).send_request(0, query).await.map(|reply| reply.answer) {
-            Ok(Answer::Finality(link)) if link.header == header => {
-                proof.descendants.extend(link.descendants);
-                proof.certificate = link.certificate;
-                Ok(self.cluster.check_finality(proof)?)
-            }
-            Ok(_) => Err(NodeError::InvalidReply(format!("expected a link from height {}", header.height))),
+        match self.append_boundary_link(node, proof).await? {
+            Ok(()) => Ok(()),
             // Headers of format 1 have no skip links, and the node may not have seen the boundary yet.
             Err(_) if timeout(CONFIRMATION_TIMEOUT, self.confirm_header(&header)).await == Ok(true) => {
                 Ok(self.cluster.accept_confirmed_finality(proof)?)

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
+use attestlog_types::freshness_proof::{CommitStatement, FreshnessProof};
 use attestlog_types::wire::{Answer, BlockSelector, Query};
-use attestlog_types::{Committee, NodeIndex, NodeList};
+use attestlog_types::{Committee, Hash, NodeIndex, NodeList};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Connections, DEFAULT_TIMEOUT, Reader, make_mismatch_error};
 use crate::cluster::Cluster;
-use crate::freshness::{Round, RoundTransport};
+use crate::freshness::{Round, RoundTransport, StatementTransport};
 use crate::{FreshnessError, LogChange, NodeError, ReadError};
 
 /// How long a round waits for a certificate before more nodes are polled. Each further hedge waits twice as long.
@@ -31,6 +32,17 @@ impl Reader {
     /// that any client had before the call, and raises the floor height to at least that.
     pub async fn confirm_fresh_height(&self) -> Result<u64, ReadError> {
         self.wait_for_round(&self.join_round()).await
+    }
+
+    /// Like `confirm_fresh_height`, with signatures for whoever drew `nonce`. It takes at most 5 s.
+    pub async fn prove_freshness(&self, nonce: [u8; 16]) -> Result<FreshnessProof, ReadError> {
+        self.check_log_unchanged()?;
+        let verified_height = self.get_cluster().get_verified_height();
+        let result = self.shared.prover.prove_freshness(nonce).await;
+        let base_height = self.get_committee().get_base_header().height;
+        let get_height =
+            |proof: &FreshnessProof| proof.statements.iter().map(|it| it.height).fold(base_height, u64::max);
+        self.check_round_result(verified_height, result, get_height)
     }
 
     /// Runs a freshness round unless the caller has set `min_height`.
@@ -63,19 +75,30 @@ impl Reader {
     pub(super) async fn wait_for_round(&self, joined: &JoinedRound) -> Result<u64, ReadError> {
         self.check_log_unchanged()?;
         let result = self.shared.rounds.wait_for_round(&joined.round, self.timeout).await;
+        self.check_round_result(joined.verified_height, result, |height| *height)
+    }
+
+    /// `verified_height` is from before the round.
+    fn check_round_result<T>(
+        &self,
+        verified_height: u64,
+        result: Result<T, FreshnessError>,
+        get_height: impl Fn(&T) -> u64,
+    ) -> Result<T, ReadError> {
         self.check_log_unchanged()?;
         match result {
             // In one log, every quorum has a member that reports at least the height of each final block.
-            Ok(height) if height < joined.verified_height => {
-                Err(LogChange::Shortened { height: joined.verified_height, log_height: height }.into())
+            Ok(value) if get_height(&value) < verified_height => {
+                Err(LogChange::Shortened { height: verified_height, log_height: get_height(&value) }.into())
             }
-            Ok(height) => Ok(height),
+            Ok(value) => Ok(value),
             Err(FreshnessError::Rejected { node, error }) => Err(self.make_node_error(node, error)),
             Err(error) => Err(ReadError::NotFresh(error)),
         }
     }
 }
 
+#[derive(Clone)]
 pub(super) struct ClientTransport(Arc<FinalityPoller>);
 
 /// Long-polls nodes for the next finality certificate, with at most one poll at each node.
@@ -142,6 +165,20 @@ impl RoundTransport for ClientTransport {
         } else {
             choose_node(committee.get_sequencers())
         });
+    }
+}
+
+impl StatementTransport for ClientTransport {
+    async fn query_commit_statement(
+        &self,
+        verifier: NodeIndex,
+        challenge: Hash,
+    ) -> Result<CommitStatement, NodeError> {
+        let connection = self.0.connections.get_connection(verifier);
+        match connection.send_request(0, Query::CommitStatement { challenge }).await?.answer {
+            Answer::CommitStatement(statement) => Ok(statement),
+            _ => Err(make_mismatch_error()),
+        }
     }
 }
 

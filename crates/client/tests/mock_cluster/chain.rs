@@ -6,6 +6,7 @@ use attestlog_client::{generate_id, get_unix_time_us};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{EpochChain, EpochConfig, EpochProof, HeaderPath};
+use attestlog_types::freshness_proof::CommitStatement;
 use attestlog_types::renewal::Renewal;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::statement::{Claim, Fact, Subject};
@@ -176,6 +177,16 @@ impl Chain {
                     .then(|| self.prove_finality(height)),
             },
             Query::CommitHeight => Answer::CommitHeight(height),
+            Query::CommitStatement { ref challenge } => {
+                let key = &self.keys.node_keys[usize::from(node)];
+                Answer::CommitStatement(CommitStatement::sign(
+                    self.epochs.get_latest(),
+                    node,
+                    key,
+                    challenge,
+                    height,
+                ))
+            }
             Query::HeaderConfirmations { .. } => Answer::HeaderConfirmations(Vec::new()),
             Query::EpochConfirmations { .. } => Answer::EpochConfirmations(Vec::new()),
             Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
@@ -254,6 +265,7 @@ impl Chain {
                 Answer::Finality(link.into())
             }
             Query::Readiness
+            | Query::FreshnessProof { .. }
             | Query::Account { .. }
             | Query::Status
             | Query::Reports

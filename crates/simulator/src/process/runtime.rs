@@ -208,7 +208,7 @@ impl NodeRuntime {
             Delivery::CatchUp(event) => self.handle_catch_up_event(machine, world, event),
             Delivery::Stream(message) => self.handle_stream_message(machine, world, from, message),
             Delivery::SilentVerifiers(_) => Ok(()),
-            Delivery::Reply(_) | Delivery::CommitHeight { .. } => {
+            Delivery::Reply(_) | Delivery::CommitHeight { .. } | Delivery::CommitStatement { .. } => {
                 unreachable!("no simulated node runs a freshness round")
             }
             Delivery::Survey(_) => unreachable!("no simulated node surveys its peers"),

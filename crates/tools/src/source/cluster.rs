@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::stored_proof::StoredProof;
@@ -129,10 +129,7 @@ impl LogAccess for ClusterAccess {
         if !reader.is_pinned() {
             return Ok(self.runtime.block_on(reader.renew_header(height))?.into());
         }
-        match self.runtime.block_on(reader.query_any_node(Query::BoundaryLink { height }))?.answer {
-            Answer::Finality(link) => Ok(StoredProof::without_renewal(*link)),
-            _ => bail!("the node did not answer with a link from height {height}"),
-        }
+        Ok(StoredProof::without_renewal(self.runtime.block_on(reader.read_boundary_link(height))?))
     }
 
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::ReadError;
 use attestlog_types::account_denial::DenialRequest;
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::{EpochChain, EpochProof, SignedClaim};
 use attestlog_types::state::StateChunk;
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::{
@@ -107,11 +107,11 @@ impl LogAccess for HttpAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
         let query = || Query::Finality(selector);
         let answer = match (selector, self.min_height) {
-            (BlockSelector::Latest, None) => self.send_fresh_query(query()),
             // A lower head lets the caller name the height at which the log ends.
             (BlockSelector::Latest, Some(height)) => {
                 self.send_query_at(height, query()).or_else(|_| self.send_query(query()))
             }
+            (BlockSelector::Latest, None) => self.send_fresh_query(query()),
             // A final block never changes, so only the answer that it is missing can be stale.
             (_, None) => self.send_query(query()).or_else(|_| self.send_fresh_query(query())),
             (_, Some(_)) => self.send_query(query()),
@@ -119,6 +119,39 @@ impl LogAccess for HttpAccess {
         match answer? {
             Answer::Finality(proof) => Ok(*proof),
             _ => bail!("{} did not answer with a proof of finality", self.query_url),
+        }
+    }
+
+    fn read_latest_finality(&self, log: &Source) -> Result<FinalityProof> {
+        if self.min_height.is_some() {
+            return self.read_finality(BlockSelector::Latest);
+        }
+        loop {
+            let nonce = rand::random();
+            let Answer::FreshnessProof(proof) = self.send_query(Query::FreshnessProof { nonce })? else {
+                bail!("{} did not answer with a proof of freshness", self.query_url);
+            };
+            let epochs = log.fetch_epochs(proof.epoch)?;
+            let committee = epochs.select_committee(SignedClaim::Undated)?;
+            let describe_error = || format!("{} has no valid proof of freshness", self.query_url);
+            let min_height = proof.verify(committee, &nonce).with_context(describe_error)?;
+            let Answer::Finality(head) =
+                self.send_query_at(min_height, Query::Finality(BlockSelector::Latest))?
+            else {
+                bail!("{} did not answer with a proof of finality", self.query_url);
+            };
+            let header = log.verify_finality(&head)?;
+            let height = header.height;
+            ensure!(
+                height >= min_height,
+                "{} answered at height {height}, below the fresh height {min_height}",
+                self.query_url
+            );
+            if header.get_child_epoch() == proof.epoch {
+                return Ok(*head);
+            }
+            // The round's epoch has ended, and its successor may have later blocks.
+            log.fetch_epochs(header.get_child_epoch())?.find_committee(header.get_child_epoch())?;
         }
     }
 

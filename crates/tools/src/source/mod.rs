@@ -66,6 +66,11 @@ pub trait LogAccess: Send + Sync {
     /// `BlockSelector::Latest` covers every earlier receipt, unless the user has chosen a height or an archive.
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
 
+    /// Returns the head, for a source that needs the verified epochs of `source` to check that it is fresh.
+    fn read_latest_finality(&self, _source: &Source) -> Result<FinalityProof> {
+        self.read_finality(BlockSelector::Latest)
+    }
+
     /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch>;
 
@@ -145,7 +150,7 @@ impl Source {
 
     /// Returns the source's latest header, which is proven final.
     pub fn read_head(&self) -> Result<Header> {
-        let head = self.verify_finality(&self.read_finality(BlockSelector::Latest)?)?;
+        let head = self.verify_finality(&self.read_latest_finality(self)?)?;
         ensure!(
             self.is_archive || head.height >= self.min_height,
             "{} lacks height {}, and so ends below --min-height {}: it is behind, or its log was cut short",
@@ -237,7 +242,7 @@ impl Source {
 
     /// Returns all epochs that the source knows, which reach the checkpoint.
     pub fn fetch_latest_epochs(&self) -> Result<EpochChain> {
-        self.read_finality(BlockSelector::Latest)?;
+        self.read_latest_finality(self)?;
         let epochs = self.fetch_epochs(u64::MAX)?;
         Ok(epochs.check_checkpoint_reached().map(|()| epochs)?)
     }

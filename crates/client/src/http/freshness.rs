@@ -1,0 +1,60 @@
+//! Checks that a server's answer reflects every earlier receipt, by the signatures of a quorum.
+
+use attestlog_types::epoch::SignedClaim;
+use attestlog_types::wire::{Answer, Query};
+
+use super::error::ServerError;
+use super::read_random_bytes;
+use super::server::Server;
+
+/// What the proof in an answer must reach.
+#[derive(Clone, Copy)]
+pub(super) struct HeightBound {
+    pub min_height: u64,
+    /// The epoch whose quorum has signed `min_height`, for a fresh read.
+    fresh_epoch: Option<u64>,
+}
+
+impl Server {
+    /// With `is_fresh`, the bound also covers every receipt that existed before this call.
+    pub(super) async fn fetch_height_bound(
+        &self,
+        min_height: u64,
+        is_fresh: bool,
+    ) -> Result<HeightBound, ServerError> {
+        if !is_fresh {
+            return Ok(HeightBound { min_height, fresh_epoch: None });
+        }
+        let (nonce, verifier) = (read_random_bytes(), &self.trust.verifier);
+        let Answer::FreshnessProof(proof) =
+            self.send_query(0, false, Query::FreshnessProof { nonce }).await?
+        else {
+            return Err(ServerError::new_mismatch());
+        };
+        if proof.epoch > verifier.get_committee().epoch
+            || verifier.get_epochs().check_checkpoint_reached().is_err()
+        {
+            Box::pin(self.fetch_epochs()).await?;
+        }
+        self.check_latest_epoch(proof.epoch)?;
+        let fresh_height =
+            proof.verify(verifier.get_epochs().select_committee(SignedClaim::Epoch(proof.epoch))?, &nonce)?;
+        Ok(HeightBound { min_height: min_height.max(fresh_height), fresh_epoch: Some(proof.epoch) })
+    }
+
+    /// Call it after verifying the header at `height`, which reveals the next epoch if it is a boundary.
+    pub(super) fn check_height_bound(&self, bound: HeightBound, height: u64) -> Result<(), ServerError> {
+        super::error::check_min_height(height, bound.min_height)?;
+        bound.fresh_epoch.map_or(Ok(()), |epoch| self.check_latest_epoch(epoch))
+    }
+
+    fn check_latest_epoch(&self, epoch: u64) -> Result<(), ServerError> {
+        let latest_epoch = self.trust.verifier.get_committee().epoch;
+        if epoch == latest_epoch {
+            return Ok(());
+        }
+        Err(ServerError::Inconclusive(format!(
+            "the freshness round is of epoch {epoch}, and the latest proven one is {latest_epoch}"
+        )))
+    }
+}
