@@ -6,6 +6,10 @@
 
 **Cause.** A lookup ignored unchecked headers, the list kept only the eight longest pauses, and a read needed each old header or the word that it is pruned.
 
-**Fix.** A lookup checks whenever a header is unchecked. Beyond eight, the oldest are checked in the background. A header that one server lacks is asked of all others. If none can supply it, reads go on and it is retried every 10 s, so a restore stays undetected until a holder of that block returns.
+**Fix.** A lookup checks whenever a header is unchecked. Beyond eight, the oldest are checked in the background. A header that one server lacks is asked of all others. If the verifiers have pruned it and its holder is down, which a gateway now says with an error of its own, reads go on and it is retried every 10 s, so a restore stays undetected until a holder of that block returns.
 
-**Test.** `tests/cases/connectors/lookup_after_restore_says_expired.py` and `clients/tests/test_python_continuity.py`.
+If a lookup's check fails, only its expired ids become `PENDING`. A follower that starts at the end of the log takes the last entry's block as its cursor, since it otherwise skipped a restored log's new entries.
+
+**Failed attempt.** Deferring the check after any `Unavailable` let a read pass after a restore, in 2 of 2 runs of one build.
+
+**Test.** `tests/cases/connectors/lookup_after_restore_says_expired.py`, `new_follower_skips_entries_after_restore.py`, `tests/cases/clients/lookup_discards_outcomes_with_paused_node.py` and `clients/tests/test_python_continuity.py`.

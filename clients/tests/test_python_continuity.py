@@ -4,11 +4,11 @@ import itertools
 import struct
 
 import pytest
-from attestlog import LogDivergedError
+from attestlog import LogDivergedError, UnavailableError
 from mock_server import SELECTORS, MockLog, create_client
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
-UNAVAILABLE_REPLY, PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (3, 7))
+UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (3, 7, 8))
 
 
 def append_after_pause(log, client, pause_us, block_count=1):
@@ -56,7 +56,16 @@ def test_server_that_lacks_the_dropped_block_does_not_hide_a_restore(start_serve
 
 def test_read_does_not_need_an_old_header_whose_holder_is_down(start_server):
     log = MockLog()
-    client = create_client(start_server(get_reply=withhold_old_headers(log, UNAVAILABLE_REPLY)))
+    client = create_client(start_server(get_reply=withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
     for _ in range(2):
         append_after_pause(log, client, LONG_PAUSE_US)
     assert [client.read_head().height for _ in range(2)] == [2, 2]
+
+
+def test_passing_failure_of_the_check_fails_the_read(start_server):
+    log = MockLog()
+    client = create_client(start_server(get_reply=withhold_old_headers(log, UNAVAILABLE_REPLY)))
+    append_after_pause(log, client, 0)
+    drop_last_block(log, client)
+    with pytest.raises(UnavailableError):
+        client.read_head(timeout=0.3)

@@ -84,7 +84,8 @@ impl From<QueryError> for Problem {
             QueryError::NotReady
             | QueryError::HeightNotReached { .. }
             | QueryError::Unavailable(_)
-            | QueryError::Pruned(_) => StatusCode::SERVICE_UNAVAILABLE,
+            | QueryError::Pruned(_)
+            | QueryError::PossiblyPruned(_) => StatusCode::SERVICE_UNAVAILABLE,
             QueryError::NotFound(_) => StatusCode::NOT_FOUND,
             QueryError::Invalid(_) => StatusCode::BAD_REQUEST,
             QueryError::Forbidden => StatusCode::FORBIDDEN,

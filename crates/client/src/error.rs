@@ -129,6 +129,7 @@ impl From<ReadError> for QueryError {
             ReadError::NotFound(message) => Self::NotFound(message),
             ReadError::InvalidQuery(message) => Self::Invalid(message),
             ReadError::Pruned { message, is_permanent: true } => Self::Pruned(message),
+            ReadError::Pruned { message, is_permanent: false } => Self::PossiblyPruned(message),
             ReadError::Node {
                 error: NodeError::Query(error @ (Self::HeightNotReached { .. } | Self::Overloaded)),
                 ..

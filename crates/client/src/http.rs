@@ -39,7 +39,7 @@ mod time;
 mod verifier;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use attestlog_types::epoch::EpochChain;
@@ -126,6 +126,8 @@ struct Trust {
     verified_height: Arc<AtomicU64>,
     continuity: Arc<continuity::LogContinuity>,
     epoch_confirmer: epochs::EpochConfirmer,
+    /// The size of the next request for blocks. All servers share it, as they may share a slow link.
+    run_bytes: AtomicU32,
     signer: Option<(SignerIndex, SigningKey)>,
     key_namespace: String,
     allowed_currencies: Vec<Currency>,
@@ -179,6 +181,7 @@ impl Client {
             verified_height,
             continuity,
             epoch_confirmer: Default::default(),
+            run_bytes: blocks::RUN_BYTES.into(),
             signer: config.signer,
             key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),
             allowed_currencies: config.allowed_currencies,

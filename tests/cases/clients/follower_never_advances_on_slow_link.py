@@ -14,7 +14,6 @@ import attestlog
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from clients_support import create_client, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 PROXY_PORT = BASE_PORT + 90
 
 

@@ -15,8 +15,6 @@ from connectors_support import (
     wait_for_pruning,
 )
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster(*SHORT_ID_WINDOW) as status:

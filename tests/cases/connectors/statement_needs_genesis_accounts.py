@@ -8,8 +8,6 @@ import tempfile
 from case_support import IS_CONTROL, run_case
 from connectors_support import create_client_directory, run_command, start_cluster, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with tempfile.NamedTemporaryFile("w", suffix=".csv") as accounts_file:

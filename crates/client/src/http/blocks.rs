@@ -1,12 +1,14 @@
 //! Verified headers and runs of blocks.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Block, Header};
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::error::ServerError;
 use super::server::Server;
@@ -16,6 +18,7 @@ use crate::get_cluster_time_us;
 
 /// About 40,000 entries, which share one certificate check.
 pub(super) const RUN_BYTES: u32 = 1 << 20;
+const MIN_RUN_BYTES: u32 = 16 << 10;
 /// A server that takes longer for a run may not keep up with the log.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(1);
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
@@ -62,7 +65,18 @@ impl Server {
     ) -> Result<Vec<Arc<Block>>, ServerError> {
         let wait_ms = MAX_POLL_DURATION.min(attempt_duration / 4).as_millis() as u32;
         let start_time = Instant::now();
-        match self.send_query(0, false, Query::Blocks { from_height, max_bytes, wait_ms }).await? {
+        let (run_bytes, limit) = (&self.trust.run_bytes, self.trust.run_bytes.load(Ordering::Relaxed));
+        let max_bytes = max_bytes.min(limit);
+        let mut request = pin!(self.send_query(0, false, Query::Blocks { from_height, max_bytes, wait_ms }));
+        let answer = match timeout(attempt_duration / 2, &mut request).await {
+            Ok(answer) => answer.inspect(|_| run_bytes.store(RUN_BYTES.min(2 * limit), Ordering::Relaxed)),
+            Err(_) => {
+                // Before the attempt's timeout, which cancels this call.
+                run_bytes.store(MIN_RUN_BYTES.max(limit / 4), Ordering::Relaxed);
+                request.await
+            }
+        };
+        match answer? {
             Answer::Blocks { blocks, finality: Some(mut finality) } => {
                 check_header_chain(from_height, &blocks, &finality.header)?;
                 self.verify_finality(&mut finality).await?;

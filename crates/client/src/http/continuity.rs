@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::error::ServerError;
 use super::server::Server;
 use super::{Client, ClientError, OutcomeReport};
-use crate::{LogChange, Outcome, ReadError};
+use crate::{LogChange, Outcome, PendingCause, ReadError};
 
 /// Less than any restore takes.
 const MIN_PAUSE: Duration = Duration::from_secs(2);
@@ -97,8 +97,8 @@ impl LogContinuity {
 enum HeldHeader {
     Present(Box<Header>),
     Pruned,
-    /// A gateway says so while a node that may hold the block does not answer.
-    Unavailable(QueryError),
+    /// A server or node that may hold the block does not answer.
+    PossiblyPruned,
 }
 
 impl Server {
@@ -122,8 +122,7 @@ impl Server {
     pub(super) async fn fetch_retained_header(&self, height: u64) -> Result<Option<Header>, ServerError> {
         match self.fetch_held_header(height).await? {
             HeldHeader::Present(header) => Ok(Some(*header)),
-            HeldHeader::Pruned => Ok(None),
-            HeldHeader::Unavailable(error) => Err(error.into()),
+            HeldHeader::Pruned | HeldHeader::PossiblyPruned => Ok(None),
         }
     }
 
@@ -138,7 +137,7 @@ impl Server {
             }
             Ok(_) => Err(ServerError::new_mismatch()),
             Err(QueryError::Pruned(_)) => Ok(HeldHeader::Pruned),
-            Err(error @ QueryError::Unavailable(_)) => Ok(HeldHeader::Unavailable(error)),
+            Err(QueryError::PossiblyPruned(_)) => Ok(HeldHeader::PossiblyPruned),
             Err(error) => Err(error.into()),
         }
     }
@@ -163,12 +162,12 @@ impl Server {
             match reply {
                 Ok(HeldHeader::Pruned) => {}
                 Ok(other) => held = other,
-                Err(error) => held = HeldHeader::Unavailable(QueryError::Unavailable(error.to_string())),
+                Err(_) => held = HeldHeader::PossiblyPruned,
             }
         }
         let state = &mut *self.trust.continuity.lock_state();
         match held {
-            HeldHeader::Unavailable(_) => {
+            HeldHeader::PossiblyPruned => {
                 let unchecked = state.unchecked.iter_mut().filter(|(header, _)| header == known);
                 unchecked.for_each(|(_, retry_time)| *retry_time = Some(Instant::now() + RETRY_INTERVAL));
                 return Ok(());
@@ -218,7 +217,7 @@ impl Client {
     /// An absence names no block, so it cannot show that a restore has dropped the id's outcome.
     pub(super) async fn check_expired_outcomes(
         &self,
-        reports: &[OutcomeReport],
+        reports: &mut [OutcomeReport],
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let continuity = &self.shared.trust.continuity;
@@ -226,8 +225,20 @@ impl Client {
             let state = continuity.lock_state();
             state.latest.is_some_and(|(_, time)| time.elapsed() >= MIN_PAUSE) || !state.unchecked.is_empty()
         };
-        if has_paused && reports.iter().any(|report| matches!(report.outcome, Outcome::Expired)) {
-            self.clone().with_timeout(deadline.saturating_duration_since(Instant::now())).read_head().await?;
+        let is_expired = |report: &OutcomeReport| matches!(report.outcome, Outcome::Expired);
+        let client = self.clone().with_timeout(deadline.saturating_duration_since(Instant::now()));
+        if has_paused
+            && reports.iter().any(is_expired)
+            && let Err(error) = client.read_head().await
+        {
+            for report in reports.iter_mut().filter(|report| is_expired(report)) {
+                let detail =
+                    Some(format!("the id has no outcome, and the check for a restore failed: {error}"));
+                *report = OutcomeReport {
+                    detail,
+                    ..OutcomeReport::new(report.id, Outcome::Pending(PendingCause::NoReceipt))
+                };
+            }
         }
         continuity.check_log_unchanged()
     }

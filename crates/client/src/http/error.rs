@@ -57,6 +57,9 @@ pub(super) enum ServerError {
     /// The gateway's key lacks a permission that one of the operations needs. An operator can repair that.
     #[error("HTTP 503: {0}")]
     MissingPermission(String),
+    /// The server says that retention has removed the data.
+    #[error("{0}")]
+    Pruned(String),
     /// The server is faulty.
     #[error("invalid reply: {0}")]
     InvalidReply(String),
@@ -84,7 +87,12 @@ impl ServerError {
 
 impl From<QueryError> for ServerError {
     fn from(error: QueryError) -> Self {
-        Self::new_unavailable(quote_text(&error.to_string()))
+        let message = quote_text(&error.to_string());
+        if matches!(error, QueryError::Pruned(_)) {
+            Self::Pruned(message)
+        } else {
+            Self::new_unavailable(message)
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Follows the log, and stops if it no longer extends what was delivered.
 
-use std::sync::Arc;
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use attestlog_types::wire::{BlockSelector, LoggedEntry};
@@ -16,13 +17,20 @@ use super::{Client, ClientError};
 /// The shortest duration of a poll without blocks.
 const MIN_POLL_DURATION: Duration = Duration::from_millis(50);
 
-/// The next position, and the block of the last delivered entry. `height` is 0 before the first entry.
+/// The next position, and the block of the last delivered entry. `height` is 0 while that block is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     pub position: u64,
     pub height: u64,
     pub timestamp_us: u64,
     pub block_hash: Hash,
+}
+
+impl Cursor {
+    fn from_header(header: &Header) -> Self {
+        let Header { height, timestamp_us, .. } = *header;
+        Self { position: header.get_end_position(), height, timestamp_us, block_hash: header.compute_hash() }
+    }
 }
 
 /// The text of the Python and Java clients.
@@ -87,8 +95,14 @@ enum Poll {
     Blocks(Vec<Arc<Block>>),
     /// The server has no further block. This is its head after a freshness round.
     Head(Header),
-    /// The log ends at this header, at or before the first position to deliver.
-    Start(Header),
+    /// The log ends at `head`, at or before the first position to deliver.
+    Start {
+        head: Header,
+        /// Has the same position, and the block of the entry before it if that could be read.
+        cursor: Cursor,
+    },
+    /// They begin with the block of the cursor's position. The blocks that link it to the cursor are pruned.
+    Unlinked(Vec<Arc<Block>>),
 }
 
 impl Client {
@@ -96,10 +110,42 @@ impl Client {
     /// `state` is still valid, but [`ClientError::LogDiverged`] repeats.
     pub async fn poll_log(&self, state: &mut FollowerState) -> Result<EntryBatch, ClientError> {
         let (start_time, current) = (Instant::now(), *state);
-        let poll = |server, duration| current.poll_server(Arc::as_ref(server), self.is_fresh(), duration);
-        match self.shared.readers.run_read(self.create_deadline(), poll).await? {
+        let (readers, pruned_urls) = (&self.shared.readers, &Mutex::new(HashSet::new()));
+        let poll = |server, duration| async move {
+            let server: &Server = Arc::as_ref(server);
+            // A repeated claim follows a round in which no other server had the block.
+            let is_pruned_everywhere = || {
+                let mut urls = pruned_urls.lock().expect("no holder panics");
+                !urls.insert(server.url.clone()) && 2 * urls.len() >= readers.servers.len()
+            };
+            match current.poll_server(server, self.is_fresh(), duration).await {
+                Err(ServerError::Pruned(_)) if is_pruned_everywhere() => {
+                    current.skip_pruned_blocks(server, duration).await
+                }
+                result => result,
+            }
+        };
+        match readers.run_read(self.create_deadline(), poll).await? {
             Poll::Blocks(blocks) => return state.add_blocks(blocks),
-            Poll::Start(header) => state.tip = Some(header),
+            Poll::Unlinked(blocks) => {
+                let Header { height, first_position, .. } = *blocks[0].get_header();
+                if state.cursor.height > 0
+                    && (height <= state.cursor.height || first_position != state.cursor.position)
+                {
+                    return Err(state.create_divergence_error(&format!(
+                        "the next position is in the block at height {height}"
+                    )));
+                }
+                return Ok(state.deliver_blocks(blocks));
+            }
+            Poll::Start { head, .. }
+                if state.cursor.height > 0 && head.get_end_position() < state.cursor.position =>
+            {
+                return Err(
+                    state.create_divergence_error(&format!("it ends before that at height {}", head.height))
+                );
+            }
+            Poll::Start { head, cursor } => *state = FollowerState { cursor, tip: Some(head) },
             Poll::Head(head) => {
                 // Timestamps rise with height, so a lagging server has older ones, and a restored log has newer ones.
                 if head.height < state.cursor.height && head.timestamp_us >= state.cursor.timestamp_us {
@@ -128,7 +174,17 @@ impl FollowerState {
             (None, 0) => {
                 let head = server.fetch_header(0, false, BlockSelector::Latest).await?;
                 if head.get_end_position() <= position {
-                    return Ok(Poll::Start(head));
+                    // Without it, a restore could put new entries before the position unnoticed. It may be pruned.
+                    let mut cursor = self.cursor;
+                    if position > 0
+                        && head.get_end_position() == position
+                        && let Ok(header) =
+                            server.fetch_header(0, false, BlockSelector::Position(position - 1)).await
+                        && header.get_end_position() == position
+                    {
+                        cursor = Cursor::from_header(&header);
+                    }
+                    return Ok(Poll::Start { head, cursor });
                 }
                 server.fetch_header(0, false, BlockSelector::Position(position)).await?.height
             }
@@ -146,14 +202,33 @@ impl FollowerState {
         }
         let blocks = server.fetch_blocks(from_height, RUN_BYTES, duration).await?;
         if blocks.is_empty() {
-            return Err(ServerError::Inconclusive(format!(
-                "the block at the final height {from_height} was withheld"
-            )));
+            return Err(create_withholding_error(from_height));
         }
         Ok(Poll::Blocks(blocks))
     }
 
-    fn add_blocks(&mut self, mut blocks: Vec<Arc<Block>>) -> Result<EntryBatch, ClientError> {
+    /// Continues by position, if all that is pruned has been delivered.
+    async fn skip_pruned_blocks(self, server: &Server, duration: Duration) -> Result<Poll, ServerError> {
+        let Cursor { position, timestamp_us, .. } = self.cursor;
+        let head = server.fetch_header(0, false, BlockSelector::Latest).await?;
+        if head.timestamp_us <= timestamp_us {
+            return Err(ServerError::Inconclusive(format!(
+                "the head at height {} is not after the cursor",
+                head.height
+            )));
+        }
+        if head.get_end_position() <= position {
+            return Ok(Poll::Start { head, cursor: self.cursor });
+        }
+        let height = server.fetch_header(0, false, BlockSelector::Position(position)).await?.height;
+        match server.fetch_blocks(height, RUN_BYTES, duration).await? {
+            blocks if blocks.is_empty() => Err(create_withholding_error(height)),
+            blocks if height == self.cursor.height => Ok(Poll::Blocks(blocks)),
+            blocks => Ok(Poll::Unlinked(blocks)),
+        }
+    }
+
+    fn add_blocks(&mut self, blocks: Vec<Arc<Block>>) -> Result<EntryBatch, ClientError> {
         let (Cursor { position, height, block_hash, .. }, first) = (self.cursor, &blocks[0]);
         match self.tip {
             // The lost blocks may all be empty, so the check starts again at the cursor's block.
@@ -174,16 +249,17 @@ impl FollowerState {
             }
             _ => {}
         }
+        Ok(self.deliver_blocks(blocks))
+    }
+
+    fn deliver_blocks(&mut self, mut blocks: Vec<Arc<Block>>) -> EntryBatch {
+        let position = self.cursor.position;
         self.tip = blocks.last().map(|block| *block.get_header());
         blocks.retain(|block| {
             block.get_header().entry_count > 0 && block.get_header().get_end_position() > position
         });
-        if let Some(block) = blocks.last() {
-            let (header, block_hash) = (block.get_header(), block.get_hash());
-            let Header { height, timestamp_us, .. } = *header;
-            self.cursor = Cursor { position: header.get_end_position(), height, timestamp_us, block_hash };
-        }
-        Ok(EntryBatch { blocks, first_position: position })
+        self.cursor = blocks.last().map_or(self.cursor, |block| Cursor::from_header(block.get_header()));
+        EntryBatch { blocks, first_position: position }
     }
 
     fn create_divergence_error(&self, evidence: &str) -> ClientError {
@@ -194,4 +270,8 @@ impl FollowerState {
             position.saturating_sub(1)
         ))
     }
+}
+
+fn create_withholding_error(height: u64) -> ServerError {
+    ServerError::Inconclusive(format!("the block at the final height {height} was withheld"))
 }

@@ -83,9 +83,11 @@ impl ServerPool {
         read: impl Fn(&'a Arc<Server>, Duration) -> F,
     ) -> Result<T, ClientError> {
         let (mut failures, mut refusals) = (BTreeMap::new(), BTreeMap::new());
+        let mut max_timeout = READ_TIMEOUT;
         while Instant::now() < deadline {
             let retry_time = Instant::now() + RETRY_DELAY;
-            for attempt in self.iter_attempts(deadline, READ_TIMEOUT, 0) {
+            let round_timeout = max_timeout;
+            for attempt in self.iter_attempts(deadline, round_timeout, 0) {
                 let server = attempt.server;
                 let error = match attempt.run_request(read(server, attempt.deadline - Instant::now())).await {
                     Ok(value) => {
@@ -94,6 +96,10 @@ impl ServerPool {
                     }
                     Err(error) => error,
                 };
+                // One block may need longer on a slow link.
+                if matches!(error, ServerError::Timeout) {
+                    max_timeout = round_timeout.saturating_mul(2);
+                }
                 refusals.extend(error.to_refusal().map(|refusal| (&server.url, refusal)));
                 let description = server.record_failure(&error);
                 // A request that its deadline interrupted diagnoses less than the one before it.

@@ -211,6 +211,7 @@ impl Server {
             // These can be particular to one call, which must not delay the others.
             ServerError::Timeout
             | ServerError::Inconclusive(_)
+            | ServerError::Pruned(_)
             | ServerError::Refused { .. }
             | ServerError::MissingPermission(_) => None,
             ServerError::Unavailable { retry_after, .. } => {

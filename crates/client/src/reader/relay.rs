@@ -38,7 +38,11 @@ impl Reader {
         };
         let query = Query::Accounts { ids, certificate: None };
         match self.query_nodes(min_height, query, None, judge).await {
-            Ok(()) | Err(ReadError::Unconfirmed) => largest.ok_or(ReadError::Unconfirmed),
+            Ok(()) => largest.ok_or(ReadError::Unconfirmed),
+            // Callers share a query, and one unconfirmed account must not fail the others.
+            Err(ReadError::Unconfirmed) => {
+                largest.filter(|it| it.proof.is_some()).ok_or(ReadError::Unconfirmed)
+            }
             Err(error) => Err(error),
         }
     }

@@ -132,7 +132,7 @@ impl StateFile {
             })
         })?;
         flush_changes(&mut changes)?;
-        self.verify_state_root(source)
+        self.verify_state_root()
     }
 
     fn apply_changes(
@@ -210,7 +210,7 @@ impl StateFile {
     }
 
     /// The header gives the hash of the other tables, so they need not be rebuilt.
-    fn verify_state_root(&self, source: &Source) -> Result<()> {
+    fn verify_state_root(&self) -> Result<()> {
         let chunk_roots = (0..self.get_chunk_count())
             .into_par_iter()
             .map(|index| Ok(compute_chunk_root(&self.read_chunk(index)?)))
@@ -219,16 +219,18 @@ impl StateFile {
         let matches_root =
             |tables_hash| manifest.compute_state_root_with(&tables_hash) == self.header.state_root;
         let is_match = matches_root(self.header.tables_hash.unwrap_or_default())
-            || (self.header.height == 0 && matches_root(compute_genesis_tables_hash(source)?));
+            || (self.header.height == 0 && matches_root(self.compute_genesis_tables_hash()?));
         is_match.then_some(()).with_context(|| {
             format!("the balances do not match the state root of height {}", self.header.height)
         })
     }
-}
 
-/// The genesis header has format 1, and so no `tables_hash`, even if its accounts have limits.
-fn compute_genesis_tables_hash(source: &Source) -> Result<Hash> {
-    let mut builder = ManifestBuilder::default();
-    source.read_genesis_accounts()?.try_for_each(|state| state.map(|state| builder.add_account(&state)))?;
-    Ok(builder.finish(Vec::new()).compute_table_roots().compute_hash())
+    /// The genesis header has format 1, and so no `tables_hash`, even if its accounts have limits.
+    fn compute_genesis_tables_hash(&self) -> Result<Hash> {
+        let mut builder = ManifestBuilder::default();
+        for index in 0..self.get_chunk_count() {
+            self.read_states(index)?.iter().for_each(|state| builder.add_account(state));
+        }
+        Ok(builder.finish(Vec::new()).compute_table_roots().compute_hash())
+    }
 }
