@@ -6,7 +6,7 @@
 
 **Cause.** A removal protected only the heights that the leaving node had stated. A statement counts for 6 s, and one from before the first block names
 none. The same let a node leave whose segments were unreadable or unconfirmed for the moment. A node of 0.2.0, which states no retention, counted as keeping nothing
-longer than the others, and an earlier accepted loss of a keeper with an archive counted as consent to its removal.
+longer than the others, and an earlier accepted loss counted as consent to the removal of a keeper that was silent or had an archive.
 
 **Fix.** A removal also protects the heights above the statement, and those that the node states as unreadable or unconfirmed. An unstated retention counts as the longest.
 Assuming instead that a node holds all that it should made a node whose archive began late irremovable (case `late_archive_prevents_removal`).

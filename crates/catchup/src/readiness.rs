@@ -67,8 +67,10 @@ impl HoldingsSurvey {
             let subject = Subject { own_node: None, lifetime_ms };
             let coverage = compute_coverage(&next, &remaining, subject, self.last_height);
             // The log grows after the operator has given up the node's blocks, so that also covers the newer ones.
+            // An earlier loss is no such consent, and includes no block that still has a copy.
             let has_consent =
-                coverage.iter().any(|(heights, it)| heights.contains(&first_height) && it.is_accepted(&next));
+                coverage.iter().any(|(heights, it)| heights.contains(&first_height) && it.is_accepted(&next))
+                    && coverage.iter().any(|(_, it)| it.is_accepted(&next) && it.copy_count > 0);
             let is_safe = |it: &Coverage| {
                 it.is_handed_over(&next) || (has_consent && it.copy_count > 0 && !it.has_observer())
             };
@@ -250,6 +252,8 @@ mod tests {
         let accept_loss = |holdings| Some(Holdings { accepted_losses: vec![1..=40], ..holdings });
         let mut edits = Vec::from_iter((0..7).map(|node| (node, accept_loss(hold_from(41, Some(0))))));
         edits.push((5, accept_loss(hold_from(41, None))));
+        assert!(check_change(&[5], 0, &edits).unwrap_err().starts_with("heights 41 to 100 "));
+        edits.push((5, None));
         assert!(check_change(&[5], 0, &edits).unwrap_err().starts_with("heights 41 to 100 "));
     }
 
