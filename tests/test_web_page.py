@@ -156,6 +156,53 @@ def test_figures_of_a_paused_server_are_dimmed_and_the_plot_has_a_gap(cluster, p
     expect(page.locator("#rate-plot .line")).to_have_count(2)
 
 
+def record_texts(page, selector):
+    """Makes `window.texts` collect every text that `selector` shows."""
+    page.evaluate(
+        """(selector) => {
+          window.texts = new Set();
+          new MutationObserver(() => texts.add(document.querySelector(selector).textContent))
+            .observe(document, { childList: true, subtree: true });
+        }""",
+        selector,
+    )
+
+
+def test_sign_out_clears_the_page_while_the_server_is_paused(cluster, page):
+    open_healthy_page(cluster, page, GATEWAY)
+    look_up(page, "Account", 14)
+    expect(locate_field(page, "balance")).to_have_text("1000000")
+    with cluster.pause_process(GATEWAY):
+        # One script, because Playwright waits for a pending navigation before it reads the page.
+        text = page.evaluate("() => (document.getElementById('sign-out').click(), document.body.textContent)")
+    assert "1000000" not in text and "verifier-0" not in text
+    expect(page.get_by_label("API token")).to_be_visible()
+
+
+def test_resumed_gateway_does_not_say_that_the_log_has_stopped(cluster, page):
+    open_healthy_page(cluster, page, GATEWAY)
+    record_texts(page, "#server-state")
+    with cluster.pause_process(GATEWAY):
+        expect(page.locator(".card:has(#height) .age")).to_have_text(re.compile(r"([5-9]|\d\d) s old"))
+    expect(page.locator("#server-state")).to_have_class("badge ok")
+    assert not {"the log has stopped", "no new blocks"} & set(page.evaluate("[...texts]"))
+
+
+def test_end_of_a_stall_puts_no_history_at_risk(tmp_path, page):
+    with start_cluster(tmp_path, "--sequencers=2", "--verifiers=7", "--observers=1", "--accounts=10") as cluster:
+        open_healthy_page(cluster, page, GATEWAY)
+        record_texts(page, "#notice")
+        names = cluster.list_names("sequencer")
+        cluster.kill_nodes(*names)
+        # Longer than a statement of holdings is current.
+        page.wait_for_timeout(9000)
+        cluster.run_command("cluster", "up")
+        wait_until(lambda: all(cluster.fetch_status(name)["history_safe"] for name in names), "the history is safe")
+        cluster.read_block(cluster.fetch_status(GATEWAY)["height"] + 15)
+        expect(page.locator("#server-state")).to_have_class("badge ok")
+        assert not [text for text in page.evaluate("[...texts]") if "heights" in text]
+
+
 def test_reload_on_a_healthy_cluster_never_shows_a_failed_node(cluster, page):
     open_healthy_page(cluster, page, "verifier-3")
     page.add_init_script(

@@ -11,7 +11,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use crate::server::Connection;
 use crate::{ApiState, Problem};
 
-/// Requires a token of any scope.
+/// Requires a token of any scope, for a read.
 pub struct TokenAccess(pub TokenGrant);
 /// Requires the `read` scope.
 pub struct ReadAccess;
@@ -28,20 +28,38 @@ pub struct SigningAccess(pub TokenGrant);
 pub(crate) struct ReadGrant {
     state: ApiState,
     authorization: Option<HeaderValue>,
+    /// `None` if any token may read.
+    scope: Option<Scope>,
 }
 
 impl ReadGrant {
     pub fn check_validity(&self) -> Result<(), Problem> {
-        require_scope(authenticate_header(self.authorization.as_ref(), &self.state)?, &[Scope::Read])
-            .map(drop)
+        check_read_scope(authenticate_header(self.authorization.as_ref(), &self.state)?, self.scope).map(drop)
     }
+}
+
+fn check_read_scope(grant: TokenGrant, scope: Option<Scope>) -> Result<TokenGrant, Problem> {
+    match scope {
+        Some(scope) => require_scope(grant, &[scope]),
+        None => Ok(grant),
+    }
+}
+
+/// Checks the token now, and makes the server check it again before the reply.
+fn authorize_read(parts: &Parts, state: &ApiState, scope: Option<Scope>) -> Result<TokenGrant, Problem> {
+    let grant = check_read_scope(authenticate_request(parts, state)?, scope)?;
+    if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
+        let authorization = parts.headers.get(header::AUTHORIZATION).cloned();
+        connection.replace_read_grant(Some(ReadGrant { state: state.clone(), authorization, scope }));
+    }
+    Ok(grant)
 }
 
 impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for TokenAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        authenticate_request(parts, state.as_ref()).map(Self)
+        authorize_read(parts, state.as_ref(), None).map(Self)
     }
 }
 
@@ -49,12 +67,7 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for ReadAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Read])?;
-        if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
-            let authorization = parts.headers.get(header::AUTHORIZATION).cloned();
-            connection.replace_read_grant(Some(ReadGrant { state: state.as_ref().clone(), authorization }));
-        }
-        Ok(Self)
+        authorize_read(parts, state.as_ref(), Some(Scope::Read)).map(|_| Self)
     }
 }
 
@@ -62,7 +75,7 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for MonitorAccess {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
-        require_scope(authenticate_request(parts, state.as_ref())?, &[Scope::Monitor]).map(|_| Self)
+        authorize_read(parts, state.as_ref(), Some(Scope::Monitor)).map(|_| Self)
     }
 }
 
@@ -96,7 +109,7 @@ fn authenticate_request(parts: &Parts, state: &ApiState) -> Result<TokenGrant, P
     parts
         .extensions
         .get::<Arc<Connection>>()
-        .map(|connection| connection.admit_authenticated())
+        .map(|connection| connection.admit_authenticated(grant.origin))
         .transpose()?;
     Ok(grant)
 }

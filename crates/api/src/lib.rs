@@ -26,6 +26,6 @@ pub use async_trait::async_trait;
 pub use problem::Problem;
 pub use reply_budget::{attach_permit, create_submitted_reply, render_submitted_reply};
 pub use router::{ApiState, create_extended_router, create_router};
-pub use routes::{ReadClass, acquire_read_slot, serve_in_background};
+pub use routes::{ReadClass, acquire_read_slot, serve_in_background, serve_within_share};
 pub use server::{BindError, HttpListener, serve};
 pub use service::{BlockPage, IdState, LookupReply, QueryService};

@@ -84,10 +84,14 @@ impl ReplyQuotas {
         if byte_count < MIN_CHARGED_BYTES {
             return response;
         }
+        let is_submitted = response.extensions().get::<Submitted>().is_some();
+        let (quota, party) = match response.extensions().get::<ReadReply>() {
+            _ if is_submitted => (&self.submissions, Party::default()),
+            Some(ReadReply(party)) => (&self.reads, *party),
+            // The others share a static buffer, or are an error or one account. Most need no token.
+            None => return response,
+        };
         let (mut parts, body) = response.into_parts();
-        let is_submitted = parts.extensions.get::<Submitted>().is_some();
-        let quota = if is_submitted { &self.submissions } else { &self.reads };
-        let party = parts.extensions.get::<ReadReply>().map(|reply| reply.0).unwrap_or_default();
         // Every handler returns a complete body.
         match (quota.try_acquire(party, byte_count), axum::body::to_bytes(body, usize::MAX).now_or_never()) {
             (Some(permit), Some(Ok(bytes))) => {
@@ -132,7 +136,9 @@ mod tests {
     #[tokio::test]
     async fn large_reply_gets_503_until_an_earlier_one_is_written() {
         let quotas = ReplyQuotas { reads: Quota::new(200_000), ..ReplyQuotas::new() };
-        let charge = |length| quotas.charge_response(vec![7_u8; length].into_response());
+        let charge = |length| {
+            quotas.charge_response((axum::Extension(ReadReply(1)), vec![7_u8; length]).into_response())
+        };
         let unread = charge(99_000).into_body();
         assert_eq!([charge(20_000).status(), charge(2_000).status()], [503, 200]);
         assert_eq!(axum::body::to_bytes(unread, usize::MAX).await.unwrap(), vec![7; 99_000]);

@@ -7,6 +7,7 @@ mod unread_body;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,6 +100,12 @@ impl HttpListener {
     /// Keeps the server within its share of the open-file limit.
     pub fn with_max_sockets(self, max_sockets: usize) -> Self {
         Self { max_sockets, ..self }
+    }
+
+    /// Returns another handle of the socket, which stays open until both are dropped.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        let listener = TcpListener::from_std(self.listener.as_fd().try_clone_to_owned()?.into())?;
+        Ok(Self { listener, tls_acceptor: self.tls_acceptor.clone(), ..*self })
     }
 
     pub fn get_url(&self) -> String {

@@ -1,6 +1,6 @@
 // Looks up a block, a transfer or an account.
 
-import { createElement, fetchJson, formatNumber, getElement, setText } from "./common.js";
+import { TOKEN_KEY, createElement, fetchJson, formatNumber, getElement, setText } from "./common.js";
 
 /** Bounds the search for the entry that ended a hold. */
 const MAX_HISTORY_PAGES = 10;
@@ -71,5 +71,6 @@ export async function runLookup() {
   renderResult({ time: "waiting for the server" });
   const [kind, key] = [getElement("lookup-kind").value, getElement("lookup-key").value.trim()];
   const result = await readResult(kind, key).catch((error) => ({ error }));
-  if (index === lookupCount) renderResult({ ...result, time: `read at ${new Date().toISOString().slice(11, 19)} UTC` });
+  if (index !== lookupCount || sessionStorage.getItem(TOKEN_KEY) === null) return;
+  renderResult({ ...result, time: `read at ${new Date().toISOString().slice(11, 19)} UTC` });
 }

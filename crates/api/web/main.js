@@ -1,16 +1,21 @@
 // Signs in, and polls the server.
 
-import { TOKEN_KEY, fetchJson, getElement, setText } from "./common.js";
+import { TOKEN_KEY, createElement, fetchJson, getElement, setText } from "./common.js";
 import { recordNodes, recordStatus, renderDashboard } from "./dashboard.js";
 import { runLookup } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 500;
 const MESSAGE_KEY = "attestlog-sign-out-message";
 
+let renderTimer;
+
 /** Reloads the page, so that nothing that the token has read stays for the next one. */
 function signOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
   sessionStorage.setItem(MESSAGE_KEY, message);
+  // The reload waits for the server, which may be paused.
+  document.body.replaceChildren(createElement("p", "Signed out. Waiting for the server.", "card"));
+  clearInterval(renderTimer);
   location.reload();
 }
 
@@ -30,7 +35,7 @@ function startPolling() {
   pollPath("v1/status", recordStatus);
   pollPath("v1/nodes", recordNodes);
   // Figures also age while a request hangs.
-  setInterval(renderDashboard, POLL_INTERVAL_MS);
+  renderTimer = setInterval(renderDashboard, POLL_INTERVAL_MS);
 }
 
 function handleSubmit(id, action) {

@@ -35,6 +35,11 @@ pub(crate) struct HistoryGuard {
     next_assessment_us: u64,
     /// `None` while unknown.
     ranges_at_risk: Option<Vec<RangeAtRisk>>,
+    /// The time of the own final block at the last assessment.
+    final_timestamp_us: u64,
+    /// The first block after a stall outdates every statement. Until this time, a new shortage is reported as unknown.
+    renewal_end_us: u64,
+    is_shortage_unconfirmed: bool,
     is_backfill_urgent: bool,
     /// The lacked heights that every member has stated to lack too.
     unobtainable_ranges: Vec<RangeInclusive<u64>>,
@@ -51,6 +56,9 @@ impl HistoryGuard {
             first_round_end_us: None,
             next_assessment_us: 0,
             ranges_at_risk: None,
+            final_timestamp_us: 0,
+            renewal_end_us: 0,
+            is_shortage_unconfirmed: false,
             is_backfill_urgent: false,
             unobtainable_ranges: Vec::new(),
             survey: None,
@@ -71,7 +79,7 @@ impl HistoryGuard {
     }
 
     pub fn get_ranges_at_risk(&self) -> Option<&[RangeAtRisk]> {
-        self.ranges_at_risk.as_deref()
+        self.ranges_at_risk.as_deref().filter(|_| !self.is_shortage_unconfirmed)
     }
 
     pub fn get_survey(&self) -> Option<Arc<HoldingsSurvey>> {
@@ -186,9 +194,21 @@ impl HistoryGuard {
             survey.is_own_gap_safe = self.is_own_gap_safe;
             Arc::new(survey)
         });
+        let has_outdated_statement = holdings.values().any(|stated| stated.final_timestamp_us < current_us);
         let ranges = list_ranges_at_risk(committee, holdings, Some(node), own.durable_height, current_us);
         self.is_backfill_urgent = self.is_checking
             || (is_round_complete && ranges.iter().any(|range| has_overlap(&lacked_ranges, &range.heights)));
+        let previous_us = std::mem::replace(&mut self.final_timestamp_us, own.final_timestamp_us);
+        if previous_us > 0
+            && own.final_timestamp_us > previous_us + MAX_LAG_US
+            && now_us >= self.renewal_end_us
+        {
+            self.renewal_end_us = now_us + self.poll.get_interval_us() + FIRST_ROUND_TIMEOUT_US;
+        }
+        self.is_shortage_unconfirmed = now_us < self.renewal_end_us
+            && has_outdated_statement
+            && !ranges.is_empty()
+            && self.get_ranges_at_risk().is_none_or(<[_]>::is_empty);
         self.ranges_at_risk = (is_round_complete || ranges.is_empty()).then_some(ranges);
     }
 }

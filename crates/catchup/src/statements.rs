@@ -65,6 +65,10 @@ impl StatementPoll {
         }
     }
 
+    pub fn get_interval_us(&self) -> u64 {
+        self.interval_us
+    }
+
     pub fn get_validity_us(&self) -> u64 {
         VALID_INTERVAL_COUNT * self.interval_us
     }

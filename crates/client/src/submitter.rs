@@ -21,7 +21,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_types::operation::check_currencies;
-use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, Signer, SignerIndex, SigningKey};
+use attestlog_types::{
+    Envelope, MAX_ENVELOPE_OPERATIONS, NodeIndex, Operation, Signer, SignerIndex, SigningKey,
+};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::runtime::Handle;
@@ -84,7 +86,11 @@ pub struct SubmitterStatistics {
     pub resent_count: u64,
     /// Ids looked up, once for each lookup.
     pub lookup_count: u64,
+    /// Envelopes that have a verified receipt.
+    pub receipt_count: u64,
     pub has_accepting_sequencer: bool,
+    /// Those that claim to accept envelopes.
+    pub accepting_sequencers: BTreeSet<NodeIndex>,
     pub last_connection_error: Option<String>,
 }
 

@@ -107,7 +107,23 @@ pub fn read_text(path: &Path) -> Result<String> {
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&read_text(path)?).with_context(|| format!("{} is invalid", path.display()))
+    let result = toml::from_str(&read_text(path)?);
+    result
+        .map_err(|error| anyhow::Error::msg(mask_secrets(&error.to_string())))
+        .with_context(|| format!("{} is invalid", path.display()))
+}
+
+/// The parser quotes the invalid line, into which an operator may have pasted a token or a key.
+fn mask_secrets(text: &str) -> String {
+    const MIN_SECRET_DIGITS: usize = 12;
+    let runs = text.as_bytes().chunk_by(|left, right| left.is_ascii_hexdigit() == right.is_ascii_hexdigit());
+    let mask_run = |run: &[u8]| {
+        // A shorter run of decimal digits is a number.
+        let is_number = run.len() <= 20 && run.iter().all(u8::is_ascii_digit);
+        let is_secret = run.len() >= MIN_SECRET_DIGITS && run[0].is_ascii_hexdigit() && !is_number;
+        if is_secret { "*".repeat(run.len()) } else { String::from_utf8_lossy(run).into_owned() }
+    };
+    runs.map(mask_run).collect()
 }
 
 /// Returns the default value if `path` does not exist. A dangling symbolic link is an error.

@@ -93,6 +93,12 @@ impl TokenGrant {
         self.scope_bits & 1 << scope as u8 != 0
     }
 
+    /// Returns the grant without the scopes that can change the ledger.
+    pub fn restrict_to_reads(self) -> Self {
+        let read_bits = Self::from_iter([Scope::Read]).scope_bits;
+        Self { scope_bits: self.scope_bits & read_bits, ..self }
+    }
+
     /// Returns the permissions of a gateway's key that the token may use.
     pub fn get_mask(&self) -> Permissions {
         let permissions = [

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
-use attestlog_types::token::{Credential, derive_token_key};
+use attestlog_types::token::{Credential, ReadToken, derive_token_key};
 use attestlog_types::wire::Scopes;
 use attestlog_types::{Hash, PublicKey};
 use parking_lot::RwLock;
@@ -116,7 +116,11 @@ impl TokenStore {
     /// Returns the grant of a valid `token`. This normally costs one hash and no system call, so
     /// call it for every request, also on a long-lived connection.
     pub fn authorize(&self, token: &str) -> Option<TokenGrant> {
-        self.find_grant(&Credential::from_bearer(token))
+        let Some(read_token) = ReadToken::parse(token) else {
+            return self.find_grant(&Credential::from_bearer(token));
+        };
+        let grant = self.find_grant(&read_token.get_credential()).filter(|_| read_token.is_authentic());
+        grant.map(TokenGrant::restrict_to_reads)
     }
 
     pub fn authorize_credential(&self, credential: &Credential) -> Option<Scopes> {

@@ -1,10 +1,12 @@
 //! Secrets, settings and tokens in a cluster directory.
 
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::time::Duration;
 
 use attestlog_config::{ClusterDirectory, Scope, TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, files};
+use attestlog_types::token::derive_read_token;
 use attestlog_types::wire::Scopes;
 
 fn create_directory() -> (tempfile::TempDir, ClusterDirectory) {
@@ -113,6 +115,34 @@ fn token_store_follows_creation_and_revocation() {
     write_tokens(&directory, &[("second", Scope::Submit)]);
     std::thread::sleep(TOKEN_RELOAD_INTERVAL);
     assert_eq!(store.authorize("first"), None);
+}
+
+#[test]
+fn read_token_only_reads_and_ends_with_its_token() {
+    let (_root, directory) = create_directory();
+    let mut file = TokenFile::default();
+    file.tokens.insert("all".into(), TokenRecord::new("first", Scope::ALL));
+    file.tokens.insert("payer".into(), TokenRecord::new("second", [Scope::Submit]));
+    files::write_toml(&directory.get_token_file_path(), &file).unwrap();
+    let store = directory.open_token_store().unwrap();
+    let [first, second] = ["first", "second"].map(|token| derive_read_token(token).unwrap());
+    let list_scopes = |token: &str| {
+        store
+            .authorize(token)
+            .map(|grant| Vec::from_iter(Scope::ALL.into_iter().filter(|it| grant.has_scope(*it))))
+    };
+    assert_eq!(
+        list_scopes(&first).unwrap().into_iter().collect::<BTreeSet<_>>(),
+        [Scope::Monitor, Scope::Read].into()
+    );
+    assert_eq!(list_scopes(&second), Some(Vec::new()));
+    // Every node knows a token's public key, which precedes the signature.
+    let signature_index = first.len() - 128;
+    assert_eq!(list_scopes(&[&first[..signature_index], &second[signature_index..]].concat()), None);
+
+    write_tokens(&directory, &[]);
+    std::thread::sleep(TOKEN_RELOAD_INTERVAL);
+    assert_eq!(list_scopes(&first), None);
 }
 
 #[test]

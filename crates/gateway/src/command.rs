@@ -1,16 +1,22 @@
 //! `attestlog gateway`.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use attestlog_api::{HttpListener, serve};
-use attestlog_client::{EpochSubmitter, Reader, Submitter, SubmitterConfig};
+use attestlog_api::{HttpListener, Problem, serve};
+use attestlog_client::{EpochSubmitter, ReadError, Reader, SubmitError, Submitter, SubmitterConfig};
 use attestlog_config::{ClusterDirectory, GatewayConfig, get_worker_thread_count};
 use attestlog_network::DescriptorBudget;
+use attestlog_types::SigningKey;
+use axum::routing::get;
+use axum::{Json, Router};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
 use crate::epoch_activation::activate_scheduled_epochs;
 use crate::permissions::report_missing_permissions;
@@ -20,6 +26,9 @@ use crate::{GatewayHealth, create_gateway_router};
 /// A readiness probe within this time shows that a load balancer sends traffic here.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(60);
 const DEFAULT_DRAIN_DELAY: Duration = Duration::from_secs(5);
+/// A start usually takes less, and connections wait for it in the listen backlog.
+const MAX_SILENT_START: Duration = Duration::from_millis(1500);
+const START_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct GatewayArguments {
@@ -41,7 +50,7 @@ pub fn run_gateway(arguments: &GatewayArguments) -> Result<()> {
 }
 
 async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> Result<()> {
-    let signals = ShutdownSignals::listen()?;
+    let mut signals = ShutdownSignals::listen()?;
     let epochs = directory.load_epoch_chain()?;
     let max_sockets = DescriptorBudget::for_gateway(epochs.get_latest().get_nodes().len())?.http_connections;
     let listener = HttpListener::bind(directory.load_gateway_listen_address()?, &config.http)?
@@ -57,12 +66,10 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
     })?;
     let key = directory.load_gateway_key()?;
     let public_key = key.get_public_key();
-    // Each request says whether it allows a currency outside ISO 4217.
-    let submitter_config =
-        SubmitterConfig { allow_currency: true, traces_envelopes: true, ..SubmitterConfig::default() };
-    let submitter = Submitter::start(&reader, key.clone(), submitter_config)
-        .await
-        .context("the gateway's key cannot sign")?;
+    let submitter = tokio::select! {
+        result = serve_probes_during(&listener, start_submitter(&reader, &key)) => result?,
+        () = signals.receive_signal() => return Ok(()),
+    };
     tracing::info!(
         url = listener.get_url(),
         signer = submitter.get_signer_index(),
@@ -85,13 +92,51 @@ async fn serve_gateway(directory: &ClusterDirectory, config: &GatewayConfig) -> 
     Ok(())
 }
 
+/// A key that is not in the genesis has its index in the ledger, so this waits until a quorum runs.
+async fn start_submitter(reader: &Reader, key: &SigningKey) -> Result<Submitter> {
+    // Each request says whether it allows a currency outside ISO 4217.
+    let config =
+        SubmitterConfig { allow_currency: true, traces_envelopes: true, ..SubmitterConfig::default() };
+    let mut last_error = None;
+    loop {
+        match Submitter::start(reader, key.clone(), config).await {
+            Err(SubmitError::Read(error)) if !matches!(error, ReadError::LogChanged(_)) => {
+                if last_error.replace(error.clone()).is_none_or(|last_error| last_error != error) {
+                    tracing::warn!(%error, "cannot read the gateway's signer yet");
+                }
+                sleep(START_RETRY_DELAY).await;
+            }
+            result => return result.context("the gateway's key cannot sign"),
+        }
+    }
+}
+
+/// While a slow `start` runs, answers that the gateway is live, and every other request with 503.
+async fn serve_probes_during<T>(
+    listener: &HttpListener,
+    start: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let mut start = std::pin::pin!(start);
+    if let Ok(result) = timeout(MAX_SILENT_START, &mut start).await {
+        return result;
+    }
+    let router = Router::new()
+        .route("/health/live", get(async || Json(BTreeMap::from([("status", "live")]))))
+        .fallback(async || {
+            Problem::unavailable("not ready: starting; the gateway's signer cannot be read yet")
+        });
+    let (_stop_sender, stop_receiver) = oneshot::channel::<()>();
+    tokio::spawn(serve(listener.try_clone()?, router, async { drop(stop_receiver.await) }));
+    start.await
+}
+
 /// After a signal, a gateway behind a load balancer fails its readiness probes but serves for `drain_delay`
 /// more, so that the balancer stops sending before connections are refused. A second signal ends the delay.
 async fn wait_until_drained(mut signals: ShutdownSignals, health: Arc<GatewayHealth>, drain_delay: Duration) {
     signals.receive_signal().await;
     if health.start_draining().is_some_and(|probe_age| probe_age < MAX_PROBE_AGE) {
         tracing::info!(?drain_delay, "draining: /health/ready answers 503");
-        tokio::time::timeout(drain_delay, signals.receive_signal()).await.ok();
+        timeout(drain_delay, signals.receive_signal()).await.ok();
     }
     tracing::info!("stopping: answering the requests in progress");
 }

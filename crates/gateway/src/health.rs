@@ -6,9 +6,10 @@ use std::time::Duration;
 use attestlog_client::{ReadError, Reader, Submitter, get_unix_time_us};
 use attestlog_clock::find_wall_clock_problem;
 use attestlog_config::GATEWAY_NAME;
-use attestlog_types::health::{HeadTracker, HealthProblem, PROCESS_PROBLEMS, ProblemKind};
-use attestlog_types::wire::BlockSelector;
+use attestlog_types::health::{HeadTracker, HealthProblem, PROCESS_PROBLEMS, ProblemKind, format_list};
+use attestlog_types::wire::{BlockSelector, Query};
 use attestlog_types::{Permissions, PublicKey, Signer, SignerIndex};
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +21,9 @@ const LEDGER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the replacement of a failed sequencer, during which payments are only late.
 const MAX_STALL: Duration = Duration::from_secs(3);
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// After a longer time between two ticks, the process has been paused or starved.
+const MAX_TICK_GAP: Duration = Duration::from_secs(1);
 
 pub struct GatewayHealth {
     reader: Reader,
@@ -35,13 +39,24 @@ struct State {
     /// False while only one head has been seen, which may be the last of a stopped log.
     has_advanced: bool,
     head_error: Option<ReadError>,
-    /// When a sequencer was last seen to accept envelopes.
+    /// When a sequencer last sent a receipt, or both accepted envelopes and held the latest final block.
     accepting_time: Option<Instant>,
+    tick_time: Option<Instant>,
+    /// The end of this process's last pause.
+    resume_time: Option<Instant>,
     /// The outer `None` means that the signer table has not been read yet.
     signer: Option<Option<(SignerIndex, Signer)>>,
     ledger_problems: Vec<HealthProblem>,
     probe_time: Option<Instant>,
     is_draining: bool,
+}
+
+impl State {
+    /// Whether the process has run for too short a time to tell that the cluster has stalled.
+    fn was_paused(&self) -> bool {
+        self.tick_time.is_some_and(|time| time.elapsed() > MAX_TICK_GAP)
+            || self.resume_time.is_some_and(|time| time.elapsed() < MAX_STALL)
+    }
 }
 
 impl GatewayHealth {
@@ -57,6 +72,8 @@ impl GatewayHealth {
         });
         tokio::spawn(health.reader.clone().follow_retention());
         tokio::spawn(health.clone().follow_head());
+        tokio::spawn(health.clone().follow_sequencers());
+        tokio::spawn(health.clone().detect_pauses());
         tokio::spawn(health.clone().follow_ledger_problems());
         tokio::spawn(health.clone().follow_signer());
         health
@@ -77,8 +94,13 @@ impl GatewayHealth {
         let wall_offset_us = get_unix_time_us() as i64 - self.reader.get_time_us() as i64;
         problems.extend(find_wall_clock_problem(&committee, GATEWAY_NAME, wall_offset_us));
         problems.extend(self.find_signer_problem(&state));
-        problems.extend(self.find_sequencer_problem(&state));
-        problems.extend(self.find_finality_problem(&state));
+        let stalls = [self.find_sequencer_problem(&state), self.find_finality_problem(&state)];
+        if state.was_paused() && stalls.iter().any(Option::is_some) {
+            let message = "the gateway was paused, and has not heard from the cluster since";
+            problems.push(HealthProblem::new(ProblemKind::Starting, message));
+        } else {
+            problems.extend(stalls.into_iter().flatten());
+        }
         problems.extend_from_slice(&state.ledger_problems);
         problems
     }
@@ -132,7 +154,6 @@ impl GatewayHealth {
             if self.get_stall(&self.state.lock()) > MAX_STALL / 3 {
                 head = self.reader.read_latest_finality().await.or(head);
             }
-            let is_accepting = self.submitter.get_statistics().has_accepting_sequencer;
             {
                 let mut state = self.state.lock();
                 if let Ok(head) = &head {
@@ -140,9 +161,36 @@ impl GatewayHealth {
                     state.head.record_height(head.header.height, self.get_monotonic_us());
                 }
                 state.head_error = head.err();
-                state.accepting_time = is_accepting.then(Instant::now).or(state.accepting_time);
             }
             sleep(HEAD_POLL_INTERVAL).await;
+        }
+    }
+
+    /// A sequencer that is paused or cut off from its peers still claims to accept envelopes.
+    async fn follow_sequencers(self: Arc<Self>) {
+        let mut receipt_count = 0;
+        loop {
+            let statistics = self.submitter.get_statistics();
+            let has_receipt = std::mem::replace(&mut receipt_count, statistics.receipt_count) < receipt_count;
+            let reader = self.reader.with_min_height(self.reader.get_floor_height());
+            let read_head = |node: &_| reader.query_node(*node, Query::Finality(BlockSelector::Latest));
+            let heads = FuturesUnordered::from_iter(statistics.accepting_sequencers.iter().map(read_head));
+            if has_receipt || heads.any(|head| std::future::ready(head.is_ok())).await {
+                self.state.lock().accepting_time = Some(Instant::now());
+            }
+            sleep(HEAD_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn detect_pauses(self: Arc<Self>) {
+        loop {
+            {
+                let (mut state, now) = (self.state.lock(), Instant::now());
+                if state.tick_time.replace(now).is_some_and(|time| now - time > MAX_TICK_GAP) {
+                    state.resume_time = Some(now);
+                }
+            }
+            sleep(TICK_INTERVAL).await;
         }
     }
 
@@ -184,10 +232,19 @@ impl GatewayHealth {
             return Some(HealthProblem::new(ProblemKind::NoSequencer, message));
         }
         let statistics = self.submitter.get_statistics();
-        if statistics.has_accepting_sequencer
-            || state.accepting_time.is_some_and(|time| time.elapsed() < MAX_STALL)
-        {
+        if state.accepting_time.is_some_and(|time| time.elapsed() < MAX_STALL) {
             return None;
+        }
+        if statistics.has_accepting_sequencer {
+            if self.start_time.elapsed() < MAX_STALL {
+                return Some(HealthProblem::new(ProblemKind::Starting, "waiting for a sequencer's answer"));
+            }
+            let names =
+                format_list(statistics.accepting_sequencers.iter().map(|it| self.reader.get_node_name(*it)));
+            let message = format!(
+                "the sequencers that accept the gateway's envelopes are silent or behind the log: {names}"
+            );
+            return Some(HealthProblem::new(ProblemKind::NoSequencer, message));
         }
         let sequencer_count = sequencers.len();
         let cause = statistics

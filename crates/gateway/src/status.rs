@@ -30,7 +30,12 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     let is_stalled = problems.iter().any(|problem| problem.kind == ProblemKind::NoFinality);
     // The head of a stalled log supplies only the view.
     let head_timeout = if is_stalled { CLAIMS_TIMEOUT } else { HEAD_TIMEOUT };
-    match reader.with_timeout(head_timeout).read_finality(BlockSelector::Latest).await {
+    let mut head = reader.with_timeout(head_timeout).read_finality(BlockSelector::Latest).await;
+    // A pause of this process can have used up the timeout.
+    if head.is_err() && !is_stalled {
+        head = reader.with_timeout(HEAD_TIMEOUT / 2).read_finality(BlockSelector::Latest).await.or(head);
+    }
+    match head {
         Ok(head) => {
             status.view = head.certificate.as_ref().map_or(1, |certificate| certificate.vote.view);
             let epochs = reader.get_epochs();

@@ -78,13 +78,7 @@ impl FrameDecoder {
     pub async fn read_frame(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> Result<Frame, ReadError> {
         // Buffered frames need no socket call, so without this a busy sender would never yield the thread.
         tokio::task::coop::consume_budget().await;
-        while self.header_length < HEADER_BYTES {
-            match reader.read(&mut self.header[self.header_length..]).await? {
-                0 => return Err(ReadError::Closed),
-                read_bytes => self.header_length += read_bytes,
-            }
-        }
-        let (kind, length) = self.parse_header()?;
+        let (kind, length) = self.read_header(reader).await?;
         self.payload.reserve_exact(length - self.payload.len());
         while self.payload.len() < length {
             let missing_bytes = length - self.payload.len();
@@ -94,6 +88,20 @@ impl FrameDecoder {
         }
         self.header_length = 0;
         Ok(Frame { kind, payload: std::mem::take(&mut self.payload).into() })
+    }
+
+    /// Returns the kind and the payload length of the next frame. Cancel safe.
+    pub async fn read_header(
+        &mut self,
+        reader: &mut (impl AsyncRead + Unpin),
+    ) -> Result<(FrameKind, usize), ReadError> {
+        while self.header_length < HEADER_BYTES {
+            match reader.read(&mut self.header[self.header_length..]).await? {
+                0 => return Err(ReadError::Closed),
+                read_bytes => self.header_length += read_bytes,
+            }
+        }
+        self.parse_header()
     }
 
     fn parse_header(&self) -> Result<(FrameKind, usize), ReadError> {

@@ -13,6 +13,7 @@ pub mod dissemination;
 mod error;
 mod frame;
 mod handshake;
+mod https;
 mod listener;
 #[cfg(feature = "peers")]
 mod peer;
@@ -32,6 +33,7 @@ pub use dissemination::fuzzing;
 #[cfg(feature = "peers")]
 pub use dissemination::{DisseminationConfig, DisseminationMethod};
 pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
+pub use https::{create_https_config, describe_pem_error, read_certificates};
 #[cfg(feature = "peers")]
 pub use peer::{
     BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route,

@@ -136,6 +136,16 @@ async fn request_after_a_revocation_is_not_delivered_even_before_the_periodic_ch
 }
 
 #[tokio::test]
+async fn reply_after_a_revocation_is_not_delivered_even_before_the_periodic_check() {
+    let limits = ClientLimits { token_check_interval: Duration::from_secs(3600), ..ClientLimits::default() };
+    let mut server = Server::start(limits);
+    let (mut client, node) = server.connect().await;
+    server.is_revoked.store(true, Ordering::SeqCst);
+    node.sender.send(Bytes::from_static(b"reply")).unwrap();
+    assert!(with_timeout(client.reader.read_frame()).await.is_err());
+}
+
+#[tokio::test]
 async fn connection_limit_frees_the_slot_of_a_closed_connection() {
     let mut server = Server::start(ClientLimits { max_connections: 1, ..ClientLimits::default() });
     let first = server.connect().await;

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
+use attestlog_network::{describe_pem_error, read_certificates};
 use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use rustls_native_certs::ErrorKind;
 
 use crate::connection::get_variable;
 
@@ -17,13 +18,13 @@ pub fn has_custom_roots() -> bool {
 pub fn load_certificates(path: Option<&Path>) -> Result<Vec<CertificateDer<'static>>> {
     let Some(path) = path else {
         let loaded = rustls_native_certs::load_native_certs();
-        let causes: String = loaded.errors.iter().map(|error| format!("; {error}")).collect();
+        let describe_error = |error: &rustls_native_certs::Error| match &error.kind {
+            ErrorKind::Pem(cause) => format!("; {}: {}", error.context, describe_pem_error(cause)),
+            _ => format!("; {error}"),
+        };
+        let causes: String = loaded.errors.iter().map(describe_error).collect();
         ensure!(!loaded.certs.is_empty(), "the system's trust store holds no certificate{causes}");
         return Ok(loaded.certs);
     };
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read the certificates in {}", path.display()))?;
-    ensure!(!certificates.is_empty(), "{} holds no PEM certificate", path.display());
-    Ok(certificates)
+    read_certificates(path).map_err(anyhow::Error::msg)
 }

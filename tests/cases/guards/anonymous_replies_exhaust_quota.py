@@ -12,7 +12,6 @@ import urllib.parse
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 CONNECTION_COUNT = 4000
 
 

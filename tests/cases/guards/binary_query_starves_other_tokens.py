@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from guards_support import create_transfer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 CONNECTION_COUNT = 2500
 PROBE_COUNT = 10

@@ -11,7 +11,6 @@ import threading
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from guards_support import create_transfer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 authorizations = []
 
 

@@ -15,7 +15,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 CONNECTION_COUNT = 5000
 PROBE_COUNT = 60
 MAX_LATENCY_SECONDS = 0.5

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from guards_support import Cluster, create_transfer, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 ATTEMPT_COUNT = 6
 BLOCK_COUNT = 12
 

@@ -11,7 +11,6 @@ import urllib.parse
 from case_support import IS_CONTROL, run_case
 from guards_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 CONNECTION_COUNT = 520
 PROBE_COUNT = 20
 

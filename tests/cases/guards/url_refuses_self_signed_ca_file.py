@@ -10,7 +10,6 @@ import urllib.request
 from case_support import IS_CONTROL, run_case
 from guards_support import enable_gateway_tls, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["openssl"]
 
 

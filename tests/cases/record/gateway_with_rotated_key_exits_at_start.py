@@ -10,8 +10,6 @@ import time
 from case_support import BINARY, IS_CONTROL, run_case
 from record_support import build_transfer, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def rotate_gateway_key(cluster):
     command = [BINARY, "keygen", "--dir", cluster.directory / "next", "--name", "gateway"]
@@ -36,6 +34,7 @@ def find_faults():
         if (exit_status := cluster.processes["gateway"].poll()) is not None:
             last_line = (cluster.directory / "gateway.log").read_text().splitlines()[-1]
             return [f"the gateway exited with status {exit_status}: {last_line}"]
+        cluster.wait_for_ready(["gateway"])
         status = cluster.submit_operations([build_transfer(cluster.generate_id())])[0]["status"]
     return [] if status == "committed" else [f"a transfer is {status} after the restart"]
 

@@ -1,4 +1,4 @@
-//! Moves the requests of expensive read routes to the threads of low priority.
+//! Shares the read capacity among the tokens, and moves expensive reads to the threads of low priority.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -20,21 +20,28 @@ use crate::{ApiState, Problem};
 
 /// Half of the default `max_connections`. A token gets at most half of it.
 const MAX_READS_IN_PROGRESS: usize = 8192;
+/// A token gets at most half of it, which leaves room on a gateway's connection to a node.
+const MAX_FOREGROUND_READS: usize = 4096;
 /// Leaves a read that waits twice as long the time to finish within its caller's timeout.
 const MAX_SLOT_WAIT: Duration = Duration::from_secs(2);
 /// A lookup of more ids takes one of the slots for large reads.
 const MAX_SMALL_READ_IDS: usize = 16;
 
 static READS_IN_PROGRESS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX_READS_IN_PROGRESS));
+static FOREGROUND_READS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX_FOREGROUND_READS));
 /// A large read holds megabytes of blocks, receipts and JSON.
-static LARGE_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
+static LARGE_READS: LazyLock<Arc<FairSemaphore>> =
+    LazyLock::new(|| FairSemaphore::with_reserve(8, 1, MAX_SLOT_WAIT));
 /// A small one mostly waits for a node.
-static SMALL_READS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(256, MAX_SLOT_WAIT));
+static SMALL_READS: LazyLock<Arc<FairSemaphore>> =
+    LazyLock::new(|| FairSemaphore::with_reserve(256, 32, MAX_SLOT_WAIT));
 /// A request for a renewal holds a decoded receipt while it waits for one of `RENEWALS`.
 static RENEWAL_REQUESTS: LazyLock<Arc<FairSemaphore>> =
     LazyLock::new(|| FairSemaphore::new(32, MAX_SLOT_WAIT));
 /// A renewal costs every verifier a read and a signature.
 static RENEWALS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
+/// A statement costs every verifier a signature, and the gateway a check of each.
+static STATEMENTS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(4, MAX_SLOT_WAIT));
 
 /// A token's reads of one class do not wait behind those of another.
 #[derive(Clone, Copy)]
@@ -47,6 +54,7 @@ pub enum ReadClass {
     Page,
     RenewalRequest,
     Renewal,
+    Statement,
 }
 
 /// Waits for this token's turn, or fails with `Overloaded` if that would take too long.
@@ -58,6 +66,7 @@ pub async fn acquire_read_slot(class: ReadClass) -> Result<FairPermit, QueryErro
         ReadClass::Page => LARGE_READS.acquire(2).await,
         ReadClass::RenewalRequest => RENEWAL_REQUESTS.acquire(0).await,
         ReadClass::Renewal => RENEWALS.acquire(0).await,
+        ReadClass::Statement => STATEMENTS.acquire(0).await,
     }
 }
 
@@ -77,6 +86,19 @@ pub(super) async fn render_large_reply<T: Serialize>(
     build_reply: impl FnOnce() -> T + Send + 'static,
 ) -> Result<Response, Problem> {
     Ok(run_blocking(get_read_runtime(), slot, || Json(build_reply()).into_response()).await?)
+}
+
+/// Like [`serve_in_background`], for cheap routes, which stay on the thread that received them.
+pub async fn serve_within_share(
+    State(state): State<ApiState>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let party = authenticate_header(request.headers().get(header::AUTHORIZATION), &state)?.origin;
+    let _permit = FOREGROUND_READS.try_acquire(party, 1).ok_or(QueryError::Overloaded)?;
+    let mut response = next.run(request).await;
+    response.extensions_mut().insert(ReadReply(party));
+    Ok(response)
 }
 
 pub async fn serve_in_background(

@@ -155,9 +155,10 @@ pub(super) async fn get_block(
         reply.entries = body.then(Vec::new);
         return Ok(Json(reply).into_response());
     }
+    let slot = acquire_read_slot(ReadClass::Page).await?;
     let page = state.get_service().read_blocks(height, height, 1, 0).await?;
     let block = page.blocks.into_iter().next().ok_or_else(make_mismatch_error)?;
-    render_large_reply(acquire_read_slot(ReadClass::Page).await?, move || reply.with_body(&block)).await
+    render_large_reply(slot, move || reply.with_body(&block)).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -16,7 +16,7 @@ mod transfers;
 use attestlog_types::FinalityProof;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError};
 use axum::middleware::from_fn_with_state;
-pub use background::{ReadClass, acquire_read_slot, serve_in_background};
+pub use background::{ReadClass, acquire_read_slot, serve_in_background, serve_within_share};
 use background::{acquire_slot_at, render_large_reply};
 pub(crate) use nodes::SurveyCache;
 use serde::Deserialize;
@@ -32,24 +32,27 @@ const DEFAULT_PAGE_ENTRIES: u64 = 1_000;
 const MAX_PAGE_ENTRIES: u64 = 10_000;
 
 pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
-    OpenApiRouter::new()
+    let background_routes = OpenApiRouter::new()
         .routes(routes!(blocks::get_block))
         .routes(routes!(accounts::get_account_history))
         .routes(routes!(transfers::get_transfer))
         .routes(routes!(transfers::look_up_transfers))
         .routes(routes!(log::get_log))
         .routes(routes!(query::run_query))
-        // The layer applies to the routes above it.
-        .route_layer(from_fn_with_state(state.clone(), serve_in_background))
+        .route_layer(from_fn_with_state(state.clone(), serve_in_background));
+    OpenApiRouter::new()
         .routes(routes!(status::get_status))
         .routes(routes!(nodes::get_nodes))
         .routes(routes!(status::get_genesis))
-        .routes(routes!(time::get_time))
         .routes(routes!(status::get_reports))
         .routes(routes!(status::get_metrics))
         .routes(routes!(blocks::find_height))
-        .routes(routes!(accounts::get_account))
         .routes(routes!(holds::get_hold))
+        // The layer applies to the routes above it. A gateway batches balance reads, and knows the time.
+        .route_layer(from_fn_with_state(state.clone(), serve_within_share))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(time::get_time))
+        .merge(background_routes)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,12 +1,15 @@
 //! The binary reads of the client protocol, for tools that verify raw blocks and reach only HTTP.
 
-use attestlog_types::wire::{BlockSelector, Query, encode_frame};
+use std::time::Duration;
+
+use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS, Query, QueryReply, encode_frame};
 use axum::extract::State;
 use bytes::Bytes;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::freshness::resolve_min_height;
+use super::{ReadClass, acquire_read_slot};
 use crate::access::{ReadAccess, TokenAccess};
 use crate::extract::{QueryParameters, RequestBody};
 use crate::{ApiState, Problem};
@@ -35,9 +38,34 @@ pub(super) async fn run_query(
     if !request.as_ref().is_ok_and(|(_, query)| is_needed_to_submit(query)) {
         read_access?;
     }
-    let (min_height, query) = request?;
+    let (min_height, mut query) = request?;
     let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
-    Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
+    let (service, mut _slot) = (state.get_service(), None);
+    if let Some(class) = classify_query(&query) {
+        // A query holds no slot while it waits for a block.
+        if let Err(error) = service.wait_for_min_height(min_height).await {
+            return Ok(encode_frame(&Err::<QueryReply, _>(error)));
+        }
+        if let Query::Blocks { from_height, wait_ms: wait_ms @ 1.., .. } = &mut query {
+            let wait = Duration::from_millis(std::mem::take(wait_ms).min(MAX_WAIT_MS).into());
+            tokio::time::timeout(wait, service.wait_for_min_height(*from_height)).await.ok();
+        }
+        _slot = Some(acquire_read_slot(class).await?);
+    }
+    Ok(encode_frame(&service.run_query(min_height, query).await))
+}
+
+/// Returns the class of a query that reads the log or a whole state.
+fn classify_query(query: &Query) -> Option<ReadClass> {
+    match query {
+        Query::Lookup { ids } => Some(ReadClass::Lookup { id_count: ids.len() }),
+        Query::Entries { count, .. } => Some(ReadClass::Lookup { id_count: *count as usize }),
+        Query::Blocks { wait_ms: 1.., .. } => Some(ReadClass::Feed),
+        Query::Blocks { .. } | Query::AccountHistory { .. } | Query::StateChunk { .. } => {
+            Some(ReadClass::Page)
+        }
+        _ => None,
+    }
 }
 
 /// A client that submits must check the cluster's time, and verify receipts of any epoch. No answer holds an entry.

@@ -16,6 +16,7 @@ type FlowKey = (Party, u8);
 
 pub struct FairSemaphore {
     slot_count: u32,
+    max_party_slots: u32,
     max_wait: Duration,
     state: Mutex<State>,
 }
@@ -46,7 +47,18 @@ pub struct FairPermit {
 
 impl FairSemaphore {
     pub fn new(slot_count: u32, max_wait: Duration) -> Arc<Self> {
-        Arc::new(Self { slot_count, max_wait, state: Mutex::default() })
+        Self::with_reserve(slot_count, 0, max_wait)
+    }
+
+    /// Each party leaves `reserved_count` slots to the others. Use it if a read can hold its slot for longer than
+    /// `max_wait`, as while it waits for a silent node.
+    pub fn with_reserve(slot_count: u32, reserved_count: u32, max_wait: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            slot_count,
+            max_party_slots: slot_count - reserved_count,
+            max_wait,
+            state: Mutex::default(),
+        })
     }
 
     /// Waits for a slot on behalf of the current party. Fails at once if the expected wait exceeds `max_wait`, and
@@ -56,7 +68,8 @@ impl FairSemaphore {
         let receiver = {
             let mut state = self.state.lock();
             let (usage, flow_count) = (state.virtual_time, state.flows.len() as u32);
-            let has_free_slot = state.running_count < self.slot_count;
+            let has_free_slot =
+                state.running_count < self.slot_count && state.count_running(key.0) < self.max_party_slots;
             state.running_count += u32::from(has_free_slot);
             let flow = state.flows.entry(key).or_insert_with(|| Flow {
                 usage,
@@ -87,8 +100,17 @@ impl FairSemaphore {
 }
 
 impl State {
+    fn count_running(&self, party: Party) -> u32 {
+        self.flows.range((party, 0)..=(party, u8::MAX)).map(|(_, flow)| flow.running_count).sum()
+    }
+
     /// Ends a read of `key`, and passes its slot to the waiter whose flow has used the least.
-    fn pass_slot(&mut self, key: FlowKey, cost: Duration) -> Option<(FlowKey, oneshot::Sender<FairPermit>)> {
+    fn pass_slot(
+        &mut self,
+        key: FlowKey,
+        cost: Duration,
+        max_party_slots: u32,
+    ) -> Option<(FlowKey, oneshot::Sender<FairPermit>)> {
         let flow = self.flows.get_mut(&key).expect("a flow stays while it has a running read");
         flow.running_count -= 1;
         flow.usage += cost;
@@ -97,22 +119,30 @@ impl State {
             while flow.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
             flow.running_count > 0 || !flow.waiters.is_empty()
         });
-        let waiting = self.flows.iter_mut().filter(|(_, flow)| !flow.waiters.is_empty());
-        let Some((key, flow)) =
+        let waiting = self
+            .flows
+            .iter()
+            .filter(|(key, flow)| !flow.waiters.is_empty() && self.count_running(key.0) < max_party_slots);
+        let Some((&key, _)) =
             waiting.min_by_key(|(_, flow)| flow.usage + flow.mean_cost * flow.running_count)
         else {
             self.running_count -= 1;
             return None;
         };
+        let flow = self.flows.get_mut(&key).expect("the flow has a waiter");
         self.virtual_time = self.virtual_time.max(flow.usage);
         flow.running_count += 1;
-        flow.waiters.pop_front().map(|waiter| (*key, waiter))
+        flow.waiters.pop_front().map(|waiter| (key, waiter))
     }
 }
 
 impl Drop for FairPermit {
     fn drop(&mut self) {
-        let next = self.semaphore.state.lock().pass_slot(self.key, self.start_time.elapsed());
+        let next = self.semaphore.state.lock().pass_slot(
+            self.key,
+            self.start_time.elapsed(),
+            self.semaphore.max_party_slots,
+        );
         // The lock is released, because a waiter that has just left drops its permit here.
         if let Some((key, waiter)) = next {
             drop(waiter.send(self.semaphore.create_permit(key)));
@@ -169,6 +199,20 @@ mod tests {
         );
         assert_eq!(results.iter().filter(|(is_served, _)| *is_served).count(), 6);
         assert!(results.iter().all(|(is_served, time)| *is_served || time.is_zero()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn party_whose_reads_hang_leaves_the_reserve_to_others() {
+        let (semaphore, start_time) = (FairSemaphore::with_reserve(3, 1, MAX_WAIT), Instant::now());
+        let run_other_reads = async {
+            for _ in 0..5 {
+                run_read(&semaphore, 2, 10).await.unwrap();
+            }
+            start_time.elapsed()
+        };
+        let (_, time) =
+            tokio::join!(join_all((0..6).map(|_| run_read(&semaphore, 1, 5_000))), run_other_reads);
+        assert_eq!(time, Duration::from_millis(50));
     }
 
     #[tokio::test(start_paused = true)]

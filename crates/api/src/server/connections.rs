@@ -2,6 +2,7 @@
 //!
 //! A connection is anonymous until it presents a valid token. Anonymous connections may use every free socket, but
 //! yield it to a newcomer, and idle authenticated ones yield their slot. So only requests in progress exhaust a server.
+//! Then the token with the most connections yields to the others.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Problem;
 use crate::access::ReadGrant;
+use crate::scheduling::Party;
 
 /// The most sockets that authenticated connections leave for probes, newcomers and 503 replies.
 const MAX_SPARE_SOCKETS: usize = 256;
@@ -36,7 +38,8 @@ pub(super) struct ConnectionTable {
 struct Entries {
     next_id: u64,
     anonymous: BTreeMap<u64, Arc<Signals>>,
-    authenticated: HashMap<u64, Arc<Signals>>,
+    /// With the party of the first token that each has presented.
+    authenticated: HashMap<u64, (Party, Arc<Signals>)>,
 }
 
 pub(super) struct Signals {
@@ -108,13 +111,30 @@ impl ConnectionTable {
 }
 
 impl Entries {
-    /// Frees the slot of the connection that has been idle for longest. Returns `None` if all are in use.
-    fn close_idle_connection(&mut self, now_us: u64) -> Option<()> {
-        let idle_times =
-            self.authenticated.iter().map(|(id, signals)| (signals.idle_since_us.load(Relaxed), *id));
-        let (_, id) =
-            idle_times.min().filter(|(since_us, _)| now_us.saturating_sub(*since_us) >= MIN_IDLE_US)?;
-        let signals = self.authenticated.remove(&id)?;
+    /// Returns the idlest connection of the parties that `is_selected`, and since when it is idle.
+    fn find_idlest(&self, is_selected: impl Fn(Party) -> bool) -> Option<(u64, u64)> {
+        let selected = self.authenticated.iter().filter(|(_, (party, _))| is_selected(*party));
+        selected.map(|(id, (_, signals))| (signals.idle_since_us.load(Relaxed), *id)).min()
+    }
+
+    /// Returns the party with the most connections, if it keeps at least as many as `newcomer` after yielding one.
+    fn find_larger_party(&self, newcomer: Party) -> Option<Party> {
+        let mut counts = BTreeMap::from([(newcomer, 0)]);
+        self.authenticated.values().for_each(|(party, _)| *counts.entry(*party).or_default() += 1);
+        let (party, count) = counts.iter().max_by_key(|(_, count)| **count)?;
+        (*count > counts[&newcomer] + 1).then_some(*party)
+    }
+
+    /// Frees the slot of the connection that has been idle for longest, or else one of a larger party than `newcomer`.
+    fn free_slot(&mut self, newcomer: Party, now_us: u64) -> Option<()> {
+        let idle = self
+            .find_idlest(|_| true)
+            .filter(|(since_us, _)| now_us.saturating_sub(*since_us) >= MIN_IDLE_US);
+        let (_, id) = idle.or_else(|| {
+            let larger_party = self.find_larger_party(newcomer)?;
+            self.find_idlest(|party| party == larger_party)
+        })?;
+        let (_, signals) = self.authenticated.remove(&id)?;
         signals.close.cancel();
         // It can then be aborted, in case half a request or an unread reply keeps it open.
         self.anonymous.insert(id, signals);
@@ -124,18 +144,18 @@ impl Entries {
 
 impl Connection {
     /// Gives a connection that has presented a valid token one of the `max_connections` slots.
-    pub fn admit_authenticated(&self) -> Result<(), Problem> {
+    pub fn admit_authenticated(&self, party: Party) -> Result<(), Problem> {
         if self.is_authenticated.load(Relaxed) {
             return Ok(());
         }
         let (limit, mut entries) = (self.table.max_authenticated, lock_mutex(&self.table.entries));
         if entries.authenticated.len() >= limit {
-            entries.close_idle_connection(self.table.get_elapsed_us()).ok_or_else(|| {
+            entries.free_slot(party, self.table.get_elapsed_us()).ok_or_else(|| {
                 Problem::unavailable(format!("the server has reached max_connections = {limit}"))
             })?;
         }
         entries.anonymous.remove(&self.id);
-        entries.authenticated.insert(self.id, self.signals.clone());
+        entries.authenticated.insert(self.id, (party, self.signals.clone()));
         self.is_authenticated.store(true, Relaxed);
         Ok(())
     }
@@ -159,4 +179,22 @@ impl Drop for Connection {
 
 fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn token_with_every_slot_busy_yields_down_to_an_equal_share() {
+        let table = ConnectionTable::new(4, usize::MAX);
+        let fill_slots = |party| {
+            let connections = std::iter::repeat_with(|| table.add_connection(CancellationToken::new()));
+            Vec::from_iter(connections.take_while(|connection| connection.admit_authenticated(party).is_ok()))
+        };
+        let (first, second) = (fill_slots(1), fill_slots(2));
+        let closed_count = first.iter().filter(|connection| connection.signals.close.is_cancelled()).count();
+        assert_eq!((first.len(), second.len(), closed_count), (4, 2, 2));
+        assert!(fill_slots(1).is_empty());
+    }
 }

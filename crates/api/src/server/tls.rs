@@ -69,12 +69,6 @@ impl TlsFiles {
     }
 }
 
-/// The parser's own messages quote lines of the file, and either file can hold the private key.
 fn convert_pem_error(path: &Path, error: pem::Error) -> BindError {
-    let cause = match error {
-        pem::Error::Io(error) => error.to_string(),
-        pem::Error::NoItemsFound => "it has no section of the expected type".to_owned(),
-        _ => "a section is malformed; its BEGIN and END markers each need their own line".to_owned(),
-    };
-    BindError::Pem { path: path.to_owned(), cause }
+    BindError::Pem { path: path.to_owned(), cause: attestlog_network::describe_pem_error(&error) }
 }

@@ -7,7 +7,8 @@ use std::path::Path;
 use std::task::{Context as TaskContext, Waker};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, ensure};
+use attestlog_network::{create_https_config, read_certificates};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1;
@@ -17,9 +18,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::RootCertStore;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tower::ServiceExt;
@@ -125,19 +124,14 @@ impl Connection {
 }
 
 fn create_connector(ca_path: Option<&Path>) -> Result<HttpsConnector<HttpConnector>> {
-    let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
+    let certificates =
+        ca_path.map(read_certificates).transpose().map_err(anyhow::Error::msg)?.unwrap_or_default();
     if let Some(path) = ca_path {
-        let certificates = CertificateDer::pem_file_iter(path)
-            .and_then(Iterator::collect::<Result<Vec<_>, _>>)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        if roots.add_parsable_certificates(certificates).0 == 0 {
-            bail!("{} holds no valid certificate", path.display());
-        }
+        let (valid_count, _) = RootCertStore::empty().add_parsable_certificates(certificates.iter().cloned());
+        ensure!(valid_count > 0, "{} holds no valid certificate", path.display());
     }
-    let tls_config = ClientConfig::builder_with_provider(attestlog_network::create_tls_provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let public_roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
+    let tls_config = create_https_config(public_roots, certificates).expect("the public roots are valid");
     let mut tcp_connector = HttpConnector::new();
     tcp_connector.enforce_http(false);
     tcp_connector.set_nodelay(true);

@@ -3,18 +3,15 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use attestlog_network::create_tls_provider;
+use attestlog_network::{create_https_config, create_tls_provider, read_certificates};
 use hyper::Uri;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{WebPkiServerVerifier, verify_server_name};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tower::util::BoxCloneSyncService;
 use tower::{BoxError, ServiceExt};
@@ -41,9 +38,7 @@ impl Authorities {
     fn load_certificates(&self) -> Result<Vec<CertificateDer<'static>>, String> {
         match self {
             Self::System => Ok(rustls_native_certs::load_native_certs().certs),
-            Self::PemFile(path) => CertificateDer::pem_file_iter(path)
-                .and_then(Iterator::collect)
-                .map_err(|error| format!("cannot read the certificates in {}: {error}", path.display())),
+            Self::PemFile(path) => read_certificates(path),
             Self::Certificates(list) => Ok(list.iter().cloned().map(CertificateDer::from).collect()),
         }
     }
@@ -54,72 +49,17 @@ pub(super) fn create_tls_config<'a>(
     authorities: &Authorities,
     mut urls: impl Iterator<Item = &'a String>,
 ) -> Result<Arc<ClientConfig>, ClientError> {
-    let builder = ClientConfig::builder_with_provider(create_tls_provider())
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports TLS 1.3");
-    let mut roots = RootCertStore::empty();
+    let roots = RootCertStore::empty();
     if !urls.any(|url| url.trim().to_ascii_lowercase().starts_with("https")) {
+        let builder = ClientConfig::builder_with_provider(create_tls_provider())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports TLS 1.3");
         return Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()));
     }
-    let certificates = authorities.load_certificates().map_err(ClientError::Invalid)?;
-    roots.add_parsable_certificates(certificates.iter().cloned());
-    let chain_verifier =
-        WebPkiServerVerifier::builder_with_provider(roots.into(), create_tls_provider()).build().map_err(
-            |_| ClientError::Invalid("an https URL needs a certificate authority, and none was found".into()),
-        )?;
-    let verifier = Arc::new(SelfSignedVerifier { chain_verifier, certificates });
-    Ok(Arc::new(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth()))
-}
-
-/// Like OpenSSL, also accepts a server whose own certificate is trusted and is marked as an authority, as those of
-/// `openssl req -x509` are.
-#[derive(Debug)]
-struct SelfSignedVerifier {
-    chain_verifier: Arc<WebPkiServerVerifier>,
-    certificates: Vec<CertificateDer<'static>>,
-}
-
-impl ServerCertVerifier for SelfSignedVerifier {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        name: &ServerName<'_>,
-        ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        match self.chain_verifier.verify_server_cert(certificate, intermediates, name, ocsp_response, now) {
-            // That mark is reported as `Other`, after the validity period has been checked.
-            Err(rustls::Error::InvalidCertificate(CertificateError::Other(_)))
-                if self.certificates.iter().any(|trusted| trusted == certificate) =>
-            {
-                verify_server_name(&certificate.try_into()?, name).map(|()| ServerCertVerified::assertion())
-            }
-            result => result,
-        }
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.chain_verifier.verify_tls12_signature(message, certificate, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        self.chain_verifier.verify_tls13_signature(message, certificate, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.chain_verifier.supported_verify_schemes()
-    }
+    let config = create_https_config(roots, authorities.load_certificates().map_err(ClientError::Invalid)?);
+    config.map(Arc::new).ok_or_else(|| {
+        ClientError::Invalid("an https URL needs a certificate authority, and none was found".into())
+    })
 }
 
 pub(super) fn create_connector(uri: &Uri, tls_config: &Arc<ClientConfig>) -> Result<Connector, ClientError> {

@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
-use super::connection::{ClientConnection, ConnectionLimits, open_connection};
+use super::connection::{ClientConnection, ConnectionLimits, TokenLimits, open_connection};
 use super::slots::{ConnectionSlots, Slot};
 use crate::descriptors::{MAX_CLIENT_CONNECTIONS, MAX_PENDING_HANDSHAKES};
 use crate::error::{ConnectError, Rejection, StartError};
@@ -32,7 +32,7 @@ pub struct ClientLimits {
     pub max_pending_handshakes: usize,
     /// The bound on each connection's send queue.
     pub max_queued_bytes: usize,
-    /// How often the token of a silent connection is authorized again. Each request does that too.
+    /// How often the token of a silent connection is authorized again. Each request and each write does that too.
     pub token_check_interval: Duration,
 }
 
@@ -128,21 +128,19 @@ impl Admission {
         let admit = |key, token| self.create_grant(key, token).map(|grant| (grant.scopes, grant));
         let acceptor = self.acceptor.lock().clone();
         let (stream, grant) = accept_connection(socket, &acceptor, self.cluster_id, admit).await?;
+        let (authorize, credential, scopes) = (self.authorize.clone(), grant.slot.credential, grant.scopes);
         let limits = ConnectionLimits {
             max_sent_frame_bytes: MAX_REPLY_BYTES,
             max_received_frame_bytes: MAX_REQUEST_BYTES,
             max_queued_bytes: self.limits.max_queued_bytes,
+            token: Some(TokenLimits {
+                is_authorized: Arc::new(move || authorize(&credential) == Some(scopes)),
+                activity: grant.slot.activity.clone(),
+            }),
         };
-        let scopes = grant.scopes;
-        let (authorize, credential) = (self.authorize.clone(), grant.slot.credential);
-        let activity = grant.slot.activity.clone();
         let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
         let mut connection = open_connection(stream, address, scopes, limits, revoked);
         connection.credential = Some(credential);
-        connection.reader.is_authorized = Some(Box::new(move || {
-            *activity.request_time.lock() = Instant::now();
-            authorize(&credential) == Some(scopes)
-        }));
         // If the listener was dropped, so is the connection.
         let _ = self.output.send(connection).await;
         Ok(())

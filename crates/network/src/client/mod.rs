@@ -46,6 +46,7 @@ pub async fn connect_client(
         max_sent_frame_bytes: MAX_REQUEST_BYTES,
         max_received_frame_bytes: MAX_REPLY_BYTES,
         max_queued_bytes: CLIENT_QUEUE_BYTES,
+        token: None,
     };
     Ok(open_connection(stream, remote_address, scopes, limits, std::future::pending()))
 }

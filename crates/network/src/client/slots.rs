@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use attestlog_types::token::Credential;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Clients reconnect at once, so a shorter time would make those above the limit evict each other in a loop.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(5);
+/// What a token's connections may hold in unfinished frames. Further ones are not read meanwhile.
+pub(super) const MAX_TOKEN_FRAME_BYTES: usize = 64 << 20;
 
 pub(super) struct ConnectionSlots {
     limit: usize,
@@ -20,6 +23,8 @@ pub(super) struct ConnectionSlots {
 pub(super) struct Activity {
     pub request_time: Mutex<Instant>,
     pub evicted: CancellationToken,
+    /// Shared by the connections of one token.
+    pub frame_bytes: Arc<Semaphore>,
 }
 
 /// Dropping it frees the slot.
@@ -48,9 +53,16 @@ impl ConnectionSlots {
             }
             largest.swap_remove(index).evicted.cancel();
         }
-        let activity =
-            Arc::new(Activity { request_time: Instant::now().into(), evicted: CancellationToken::new() });
-        by_token.entry(credential).or_default().push(activity.clone());
+        let activities = by_token.entry(credential).or_default();
+        let frame_bytes = activities
+            .first()
+            .map_or_else(|| Semaphore::new(MAX_TOKEN_FRAME_BYTES).into(), |other| other.frame_bytes.clone());
+        let activity = Arc::new(Activity {
+            request_time: Instant::now().into(),
+            evicted: CancellationToken::new(),
+            frame_bytes,
+        });
+        activities.push(activity.clone());
         Some(Slot { slots: self.clone(), credential, activity })
     }
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
+use attestlog_types::token::derive_read_token;
 use clap::{ArgGroup, Args};
 
 use super::archive::ArchiveAccess;
@@ -72,6 +73,8 @@ impl SourceArguments {
         let (name, access) = match (&self.url, &self.archive, &directory, &self.node) {
             (Some(url), ..) => {
                 let token = self.load_token(directory.as_ref())?;
+                // The server may be a faulty node.
+                let token = derive_read_token(token.trim()).unwrap_or(token);
                 (
                     url.clone(),
                     Box::new(HttpAccess::new(url, &token, self.ca_file.as_deref(), min_height)?) as _,

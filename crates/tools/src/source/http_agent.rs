@@ -1,39 +1,46 @@
 //! The HTTP client for `--url`. It follows curl's conventions, except that no proxy ever sees the token.
 
+mod tls_connector;
+
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use attestlog_network::create_tls_provider;
+use attestlog_network::create_https_config;
 use hyper_util::client::proxy::matcher::Matcher;
+use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use ureq::http::Uri;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{ConnectProxyConnector, Connector, TcpConnector};
 use ureq::{Agent, Proxy, ProxyProtocol};
 
 use crate::connection::get_variable;
 use crate::trust_store::{has_custom_roots, load_certificates};
+use tls_connector::TlsConnector;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// `ca_path` names PEM certificates to trust instead of the system's authorities.
 pub fn create_agent(url: &str, ca_path: Option<&Path>) -> Result<Agent> {
     let uri = parse_url(url)?;
-    let mut tls_config = TlsConfig::builder().unversioned_rustls_crypto_provider(create_tls_provider());
-    if uri.scheme_str() == Some("https") {
-        let certificates = load_authorities(ca_path)?;
-        let roots: Vec<_> =
-            certificates.iter().map(|bytes| Certificate::from_der(bytes).to_owned()).collect();
-        tls_config = tls_config.root_certs(RootCerts::new_with_certs(&roots));
-    }
     let config = Agent::config_builder()
         .proxy(select_proxy(&uri, |name| std::env::var(name).ok())?)
         .max_redirects(0)
         .timeout_global(Some(REQUEST_TIMEOUT))
         .http_status_as_error(false)
-        .tls_config(tls_config.build());
-    Ok(config.build().into())
+        .build();
+    if uri.scheme_str() != Some("https") {
+        return Ok(config.into());
+    }
+    let tls_config = create_https_config(RootCertStore::empty(), load_authorities(ca_path)?)
+        .context("none of the trusted certificates is valid")?;
+    let connector =
+        ().chain(ConnectProxyConnector::default())
+            .chain(TcpConnector::default())
+            .chain(TlsConnector(tls_config.into()));
+    Ok(Agent::with_parts(config, connector, DefaultResolver::default()))
 }
 
 /// `SSL_CERT_FILE` applies to every tool, so `CURL_CA_BUNDLE` replaces the system's authorities but not those.

@@ -1,0 +1,12 @@
+# Errors about a CA file or a TOML file quoted secrets
+
+**Found by** reading the code for CA files, and by the new test for TOML files.
+
+**How it showed.** A combined key and certificate file without line breaks put the key into the errors of `--ca-file`, `SSL_CERT_FILE`, `sslrootcert`, `bench`
+and the packages. A token pasted into `tokens.toml` reached the servers' logs.
+
+**Cause.** The PEM and TOML parsers quote the invalid line.
+
+**Fix.** One function describes PEM errors without file contents. TOML errors mask runs of 12 or more hexadecimal digits that are not a number.
+
+**Tests.** `tests/test_secrets.py`.
