@@ -6,6 +6,9 @@
 
 **Cause.** The client took that 503 for a failure of the server. It did not split the request, and backed off for all calls, which then shared the next request too.
 
-**Fix.** The problem has the type `urn:attestlog:missing-permission`. The client splits the request, and does not back off. A split no longer resends cancelled calls.
+**Fix.** The problem has the type `urn:attestlog:missing-permission`. Only that call waits for the `Retry-After`. Calls share a request only if their kinds need the same
+permissions, and a request with payments is split, since any of them may debit an issuer. Splits add at most 32 requests in flight.
+
+**Failed attempt.** Splitting every such request, with no bound, opened a connection for each call (`clients/missing_permission_exhausts_descriptors.py`).
 
 **Test.** `tests/cases/clients/shared_request_503_blocks_payments.py`.

@@ -34,6 +34,10 @@ mod _native {
             self.0.reopen().map(Self).map_err(OpenError::new_err)
         }
 
+        fn inherit_headers(&self, parent: &Self) {
+            self.0.inherit_headers(&parent.0);
+        }
+
         fn call_method(&self, request: &[u8]) -> Vec<u8> {
             self.0.call_method(request)
         }

@@ -96,6 +96,13 @@ impl Session {
         })
     }
 
+    /// See [`Client::inherit_headers`].
+    pub fn inherit_headers(&self, parent: &Self) {
+        if let Some((connection, parent)) = self.connection.as_ref().zip(parent.connection.as_ref()) {
+            connection.intake.client.inherit_headers(&parent.intake.client);
+        }
+    }
+
     fn get_connection(&self) -> Result<&Connection, ClientError> {
         self.connection.as_ref().ok_or_else(|| create_invalid_error("the session has no servers"))
     }

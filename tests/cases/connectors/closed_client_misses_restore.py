@@ -1,8 +1,10 @@
 """A Python client that is used again after `close()` must still raise LogDivergedError for its dropped payment.
 
 `close()` ends each `with` block, and keeps the verified height. With --control, the client is not closed.
+The child of a `fork` must raise it too.
 """
 
+import os
 import shutil
 from pathlib import Path
 
@@ -32,11 +34,19 @@ def find_faults():
         if not IS_CONTROL:
             client.close()
         restore_cluster(status)
+        if not (process_id := os.fork()):
+            try:
+                client.read_account(2)
+            except attestlog.LogDivergedError:
+                os._exit(0)
+            finally:
+                os._exit(1)
+        faults = ["the child of a fork got no LogDivergedError"] * (os.waitpid(process_id, 0)[1] != 0)
         try:
             balance = client.read_account(2).balance
         except attestlog.LogDivergedError:
-            return []
-        return [f"one client read the balance {expected_balance} and then {balance}, without an error"]
+            return faults
+        return [f"one client read the balance {expected_balance} and then {balance}, without an error", *faults]
 
 
 if __name__ == "__main__":

@@ -107,6 +107,7 @@ class ClientCore:
         # A child of `fork` has neither the threads nor the right to use the connections of its parent.
         if self._process_id != (process_id := os.getpid()):
             session = self._open_session(self.verified_height, self.epoch_proofs)
+            session.inherit_headers(self._session)
             # Another thread may have opened one meanwhile, and verified a height with it.
             if self._process_id != process_id:
                 self._session, self._process_id = session, process_id

@@ -16,6 +16,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 /// HTTP/1.1 needs a connection for each request in flight, so the interval grows by itself for each this many.
 const REQUESTS_PER_INTERVAL: usize = 32;
 const MAX_REQUESTS_IN_FLIGHT: usize = 256;
+/// The further requests in flight that splits may add. Beyond that, halves are sent one after the other.
+const MAX_CONCURRENT_SPLITS: usize = 32;
 
 /// A kind of request whose items can come from several calls.
 pub(super) trait SharedRequest: Copy + Send + Sync + 'static {
@@ -29,6 +31,11 @@ pub(super) trait SharedRequest: Copy + Send + Sync + 'static {
     /// Returns whether two calls of one batcher may share a request.
     fn can_share(self, _other: Self) -> bool {
         true
+    }
+
+    /// Returns whether the calls of a request can differ in the permissions that they need.
+    fn has_mixed_permissions(self) -> bool {
+        false
     }
 
     fn send_items(
@@ -48,11 +55,16 @@ pub(super) struct Batcher<R: SharedRequest> {
     /// `Some` while a task is sending it.
     queue: Mutex<Option<VecDeque<Call<R>>>>,
     in_flight: Arc<Semaphore>,
+    splits: Semaphore,
 }
 
 impl<R: SharedRequest> Default for Batcher<R> {
     fn default() -> Self {
-        Self { queue: Mutex::default(), in_flight: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)) }
+        Self {
+            queue: Mutex::default(),
+            in_flight: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
+            splits: Semaphore::new(MAX_CONCURRENT_SPLITS),
+        }
     }
 }
 
@@ -135,19 +147,23 @@ fn send_calls<R: SharedRequest>(server: Arc<Server>, mut calls: Vec<Call<R>>) ->
             result = request.send_items(&server, items) => result,
             () = wait_until_abandoned => return,
         };
-        match result {
-            // One call's items must not cause the refusal of another's. A 401 or 404 does not depend on them.
-            Err(
-                ServerError::Refused { status: 400 | 403 | 413 | 422, .. }
-                | ServerError::MissingPermission(_),
-            ) if calls.len() > 1 => {
-                let second_half = calls.split_off(calls.len() / 2);
-                join(send_calls(server.clone(), calls), send_calls(server, second_half)).await;
-            }
-            result => {
-                let result = result.map(Arc::new);
-                calls.into_iter().for_each(|call| drop(call.reply.send(result.clone())));
-            }
+        // One call's items must not cause the refusal of another's. A 401 or 404 does not depend on them.
+        let depends_on_items = match result {
+            Err(ServerError::Refused { status, .. }) => matches!(status, 400 | 403 | 413 | 422),
+            Err(ServerError::MissingPermission(_)) => request.has_mixed_permissions(),
+            _ => false,
+        };
+        if !depends_on_items || calls.len() == 1 {
+            let result = result.map(Arc::new);
+            return calls.into_iter().for_each(|call| drop(call.reply.send(result.clone())));
+        }
+        let second_half = send_calls(server.clone(), calls.split_off(calls.len() / 2));
+        let first_half = send_calls(server.clone(), calls);
+        if let Ok(_permit) = request.get_batcher(&server).splits.try_acquire() {
+            join(first_half, second_half).await;
+        } else {
+            first_half.await;
+            second_half.await;
         }
     })
 }

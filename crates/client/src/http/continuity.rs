@@ -31,7 +31,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct LogContinuity(Mutex<State>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct State {
     /// The verified header with the latest timestamp, and when it arrived.
     latest: Option<(Header, Instant)>,
@@ -187,6 +187,14 @@ impl Server {
 }
 
 impl Client {
+    /// In a child of `fork`, makes this new client detect the loss of a block that `parent` has verified. It does
+    /// nothing if a thread of the parent held the lock, which the child cannot wait for.
+    pub fn inherit_headers(&self, parent: &Self) {
+        if let Ok(state) = parent.shared.trust.continuity.0.try_lock().map(|state| state.clone()) {
+            *self.shared.trust.continuity.lock_state() = state;
+        }
+    }
+
     /// Runs a read of the current state, which must reflect every verified header. A follower compares its cursor instead.
     pub(super) async fn run_checked_read<'a, T, F: Future<Output = Result<T, ServerError>>>(
         &'a self,

@@ -99,7 +99,11 @@ impl Client {
             let outcomes = Vec::from_iter(reports.iter().map(|report| report.outcome.clone()));
             detail = reports.iter().find_map(|report| report.detail.clone());
             if let Some(refusal) = refusal.take() {
-                step = Step::ReadFirstAttempt(find_first_position(&outcomes).ok_or(refusal)?);
+                step = match (find_first_position(&outcomes), &outcomes[1]) {
+                    (Some(position), _) => Step::ReadFirstAttempt(position),
+                    (None, Outcome::Rejected { .. }) => return Err(refusal),
+                    (None, _) => Step::Answer(Outcome::Pending(PendingCause::LookupInconclusive)),
+                };
             } else if is_attempt {
                 step = request.handle_attempt(&outcomes, self.shared.clock.get_time_us());
                 attempt_reports = reports;

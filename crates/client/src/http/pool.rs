@@ -58,7 +58,7 @@ impl ServerPool {
     ) -> impl Iterator<Item = Attempt<'_>> + Send {
         let mut servers: Vec<_> = self.servers.iter().collect();
         let success_time = servers.iter().filter_map(|server| server.get_health().success_time).max();
-        servers.sort_by_cached_key(|server| server.get_health().get_demotion_time(success_time));
+        servers.sort_by_cached_key(|server| server.update_demotion_time(success_time));
         let mut remaining = servers.into_iter();
         std::iter::from_fn(move || {
             let now = Some(Instant::now()).filter(|now| *now < deadline)?;

@@ -55,7 +55,7 @@ pub(super) struct Health {
     /// No request is sent before this time.
     pub retry_time: Option<Instant>,
     demotion_time: Option<Instant>,
-    /// Of the last failure since `success_time` that may have been particular to one call.
+    /// Of the first failure that may have been particular to one call, and has not led to a demotion or success yet.
     call_failure_time: Option<Instant>,
     pub success_time: Option<Instant>,
     /// The calls that shared a request all report its failure. Until this time, those count as one.
@@ -64,10 +64,16 @@ pub(super) struct Health {
 }
 
 impl Health {
+    fn record_call_failure(&mut self, now: Instant) {
+        self.call_failure_time.get_or_insert(now);
+    }
+
     /// A failure that may be particular to one call counts only once another server has succeeded since. Otherwise it
-    /// could put a server that never answers first. `pool_success_time` is the latest success of any server.
-    pub fn get_demotion_time(&self, pool_success_time: Option<Instant>) -> Option<Instant> {
-        self.demotion_time.max(self.call_failure_time.filter(|time| Some(*time) < pool_success_time))
+    /// could put a server that never answers first.
+    fn update_demotion_time(&mut self, pool_success_time: Option<Instant>) -> Option<Instant> {
+        let failure_time = self.call_failure_time.take_if(|time| Some(*time) < pool_success_time);
+        self.demotion_time = self.demotion_time.max(failure_time);
+        self.demotion_time
     }
 }
 
@@ -187,6 +193,11 @@ impl Server {
         *self.health.lock().expect("no holder panics")
     }
 
+    /// Returns when this server was last moved to the end of its pool, whose latest success was at `pool_success_time`.
+    pub fn update_demotion_time(&self, pool_success_time: Option<Instant>) -> Option<Instant> {
+        self.health.lock().expect("no holder panics").update_demotion_time(pool_success_time)
+    }
+
     pub fn record_success(&self) {
         let mut health = self.health.lock().expect("no holder panics");
         (health.failure_count, health.call_failure_time, health.success_time) =
@@ -221,7 +232,7 @@ impl Server {
         };
         match retry_time {
             Some(_) => health.demotion_time = Some(now),
-            None => health.call_failure_time = Some(now),
+            None => health.record_call_failure(now),
         }
         health.retry_time = health.retry_time.max(retry_time);
         drop(health);
@@ -243,4 +254,22 @@ impl Server {
 fn describe_transport_error(error: &(dyn Error + 'static)) -> ServerError {
     let causes = std::iter::successors(Some(error), |error| (*error).source());
     ServerError::new_unavailable(causes.map(ToString::to_string).collect::<Vec<_>>().join(": "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn success_of_another_server_demotes_and_a_later_timeout_does_not_undo_it() {
+        let (mut health, start_time) = (Health::default(), Instant::now());
+        let get_time = |seconds| start_time + Duration::from_secs(seconds);
+        health.record_call_failure(get_time(1));
+        assert_eq!(health.update_demotion_time(Some(get_time(0))), None);
+        for seconds in [3, 4] {
+            health.record_call_failure(get_time(seconds));
+            assert_eq!(health.update_demotion_time(Some(get_time(2))), Some(get_time(1)));
+        }
+        assert_eq!(health.update_demotion_time(Some(get_time(5))), Some(get_time(4)));
+    }
 }

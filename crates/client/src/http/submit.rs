@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use attestlog_types::operation::check_currencies;
 use attestlog_types::wire::encode_frame;
-use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind};
+use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind, Permissions};
 use tokio::time::{Instant, sleep_until};
 
 use super::batcher::{Batcher, SharedRequest, send_shared};
@@ -30,10 +30,18 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// How far from the current time the ids of a new call are.
 const RECENT_ID_MS: u64 = 2_000;
 
-/// A gateway answers a request once all of its operations are resolved, and sends an envelope only once its newest id
-/// is valid. So calls share a request only if their ids make them wait equally long.
+/// Calls share a request only if a gateway would treat them alike.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum SubmitRequest {
+pub(super) struct SubmitRequest {
+    id_age: IdAge,
+    /// A gateway refuses a whole request if its key lacks one of them.
+    permissions: Permissions,
+}
+
+/// A gateway answers a request once all of its operations are resolved, and sends an envelope only once its newest id
+/// is valid.
+#[derive(Clone, Copy, PartialEq)]
+enum IdAge {
     Recent,
     /// Resolving an old id can take seconds.
     Old,
@@ -44,16 +52,20 @@ pub(super) enum SubmitRequest {
 impl SubmitRequest {
     fn for_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
         let now_ms = get_cluster_time_us() / 1000;
-        let (oldest_ms, newest_ms) = operations
-            .map(|operation| operation.id.get_time_ms())
-            .fold((now_ms, now_ms), |(oldest_ms, newest_ms), it| (oldest_ms.min(it), newest_ms.max(it)));
-        if newest_ms - now_ms >= RECENT_ID_MS {
-            Self::Future(newest_ms / 1000)
-        } else if now_ms - oldest_ms >= RECENT_ID_MS {
-            Self::Old
-        } else {
-            Self::Recent
+        let (mut oldest_ms, mut newest_ms, mut permissions) = (now_ms, now_ms, Permissions(0));
+        for operation in operations {
+            let time_ms = operation.id.get_time_ms();
+            (oldest_ms, newest_ms) = (oldest_ms.min(time_ms), newest_ms.max(time_ms));
+            permissions = permissions | operation.get_action().get_required_permissions();
         }
+        let id_age = if newest_ms - now_ms >= RECENT_ID_MS {
+            IdAge::Future(newest_ms / 1000)
+        } else if now_ms - oldest_ms >= RECENT_ID_MS {
+            IdAge::Old
+        } else {
+            IdAge::Recent
+        };
+        Self { id_age, permissions }
     }
 }
 
@@ -65,11 +77,16 @@ impl SharedRequest for SubmitRequest {
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self> {
         let [recent, old, future] = &server.submissions;
-        match self {
-            Self::Recent => recent,
-            Self::Old => old,
-            Self::Future(_) => future,
+        match self.id_age {
+            IdAge::Recent => recent,
+            IdAge::Old => old,
+            IdAge::Future(_) => future,
         }
+    }
+
+    /// Only the ledger knows which payments debit an issuer.
+    fn has_mixed_permissions(self) -> bool {
+        self.permissions.contains(Permissions::TRANSFER)
     }
 
     fn can_share(self, other: Self) -> bool {
@@ -110,6 +127,8 @@ pub(super) struct Submission<'a> {
     /// The last valid reply, and its gateway.
     pub last_reply: Option<(&'a Server, Arc<Evidence>)>,
     may_have_submitted: bool,
+    /// The `Retry-After` of a missing permission, which applies to this call alone.
+    permission_retry_time: Option<Instant>,
 }
 
 impl Client {
@@ -163,7 +182,14 @@ impl Client {
 impl<'a> Submission<'a> {
     pub fn new(client: &'a Client, key: Option<Arc<str>>) -> Self {
         let deadline = client.create_deadline();
-        Self { shared: &client.shared, key, deadline, last_reply: None, may_have_submitted: false }
+        Self {
+            shared: &client.shared,
+            key,
+            deadline,
+            last_reply: None,
+            may_have_submitted: false,
+            permission_retry_time: None,
+        }
     }
 
     pub async fn submit_batch(&mut self, collector: &mut Collector<'_>) -> Result<(), ClientError> {
@@ -183,6 +209,7 @@ impl<'a> Submission<'a> {
                 }
             }
             if !collector.is_complete() {
+                let retry_time = self.permission_retry_time.map_or(retry_time, |time| time.max(retry_time));
                 sleep_until(retry_time.min(self.deadline)).await;
             }
         }
@@ -212,6 +239,9 @@ impl<'a> Submission<'a> {
                 }
                 Err(error) => error,
             };
+            if matches!(error, ServerError::MissingPermission(_)) {
+                self.permission_retry_time = Some(Instant::now() + MAX_RETRY_DELAY);
+            }
             match error.to_refusal() {
                 Some(error) => refusal = Some(error),
                 None => self.may_have_submitted = true,
