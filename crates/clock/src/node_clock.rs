@@ -267,6 +267,16 @@ impl NodeClock {
                 self.step_budget_us -= step_us.clamp(0, self.step_budget_us);
             }
         }
+        // Between two anchors the median moves nobody. Verifiers without an anchor then vote with their estimate, and
+        // would wait for each block of a sequencer that keeps the later time.
+        if !self.committee.is_verifier(self.node)
+            && let Some(estimate_us) =
+                self.create_survey(&self.committee, i64::MAX, self.offset_us).estimate_offset_us()
+            && estimate_us >= self.get_min_offset_us(now)
+            && estimate_us < self.offset_us - self.get_max_clock_skew_us()
+        {
+            self.offset_us = estimate_us;
+        }
         // After a pause of the process, the readings that would outvote its own wall clock have expired.
         let elapsed_us = now.boot_us.saturating_sub(self.last_step.boot_us).min(10 * STEP_INTERVAL_US);
         let max_change_us = (elapsed_us / SLEW_DIVISOR) as i64;
@@ -301,17 +311,25 @@ impl NodeClock {
         (reached_us > self.offset_us + self.get_max_clock_skew_us()).then_some(reached_us)
     }
 
+    fn create_survey<'a>(
+        &self,
+        committee: &'a Committee,
+        max_round_trip_us: i64,
+        wall_offset_us: i64,
+    ) -> Survey<'a> {
+        let is_precise = |range: &OffsetRange| range.get_width_us() <= max_round_trip_us;
+        Survey {
+            committee,
+            anchors: self.collect_samples(|reading| reading.time.filter(is_precise)),
+            clocks: self.collect_samples(|it| it.time.or(Some(it.wall)).filter(is_precise)),
+            wall_offset_us,
+        }
+    }
+
     fn seek_anchor(&mut self, now: MachineTime) {
-        let committee = &*self.committee;
-        let create_survey = |max_round_trip_us: i64| {
-            let is_precise = |range: &OffsetRange| range.get_width_us() <= max_round_trip_us;
-            Survey {
-                committee,
-                anchors: self.collect_samples(|reading| reading.time.filter(is_precise)),
-                clocks: self.collect_samples(|it| it.time.or(Some(it.wall)).filter(is_precise)),
-                wall_offset_us: now.get_wall_offset_us(),
-            }
-        };
+        let committee = self.committee.clone();
+        let create_survey =
+            |max_round_trip_us| self.create_survey(&committee, max_round_trip_us, now.get_wall_offset_us());
         let survey = create_survey(MAX_ANCHOR_ROUND_TRIP_US.max(self.get_max_clock_skew_us() / 2));
         let min_offset_us = self.get_min_offset_us(now);
         if let Some(anchor_us) = survey.find_agreed_anchor_us().filter(|it| *it >= min_offset_us) {

@@ -518,3 +518,16 @@ fn long_pause_of_every_machine_needs_no_operator() {
     cluster.run_for(60 * SECOND);
     assert!(cluster.get_error_us(0).abs() < SECOND, "the time stays behind");
 }
+
+#[test]
+fn sequencer_takes_the_time_with_which_a_quorum_votes_while_two_anchors_differ() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    cluster.pause_machines(&[1], 600 * SECOND);
+    cluster.set_wall_errors([2, 3], -HOUR);
+    (2..4).for_each(|node| cluster.restart_node(node, true));
+    cluster.run_for(2 * SECOND);
+    assert!((1..5).all(|node| (cluster.get_error_us(node) + 600 * SECOND).abs() < 50 * MS));
+    cluster.set_wall_errors(0..5, 0);
+    cluster.run_for(3 * SECOND);
+    cluster.expect_errors_below(SECOND, 50 * MS);
+}
