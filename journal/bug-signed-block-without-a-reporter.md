@@ -12,6 +12,18 @@
 | Less than a blocking set reports the block, and does not serve it in time | No. A faulty sequencer can sign a hash without a block, and a faulty verifier can report it. That looks like a slow honest signer, so an unbounded wait lets them stop the log. |
 | The block is postdated, or a blocking set cannot reproduce it | No. No quorum would attest it. |
 | The successor's own execution fails, and less than a blocking set signed | Only as in the next row, because that successor is faulty. |
-| A faulty successor proposes a rival | In principle, once a blocking set of honest verifiers has signed. Timeouts would sign their tips, and a rival would need a quorum's statement that it did not sign the block. That changes the handover certificate, and adds a round to failovers. It has not been tried. |
+| A faulty successor proposes a rival | In principle, once a blocking set of honest verifiers has signed. Timeouts would sign their tips, and a rival would need a quorum's statement that it did not sign the block. That changes the handover certificate, and adds a round to failovers. See below. |
+
+**An attempt: signers refuse a rival.** A verifier attested no block that conflicts with a tip that it had signed above the base. The test of the faulty successor then passed, and seven scenarios failed,
+among them `verifiers_locked_on_rival_blocks_converge_without_the_faulty_one`, `log_resumes_after_a_hidden_lock_and_many_rivals` and four of `divergence`. It was removed.
+
+**No rule for the signers alone can work**, whatever releases them. Take four verifiers, of which D is silent. A has signed X in view 1, and B and C have signed the rival Y in view 2.
+
+1. D has crashed, and signed nothing. The second sequencer is honest, did not hear from A in time, and died. A blocking set signed Y, so Y must be kept, and the log needs A's vote for it.
+2. D is honest but slow, and signed X. The second sequencer is faulty. A blocking set signed X, so X must be kept.
+
+In the first run D's report reached the second sequencer before D crashed. Unless B and C demanded evidence of that before they signed Y, then A, B, C and the third sequencer hold the same data in both runs.
+So a fix makes every verifier check every handover: a quorum's signed reports, and signed evidence for each block that is passed over as unavailable, postdated or irreproducible.
+Tips need that evidence too, or a faulty sequencer could backdate one. Nothing shows that this is impossible. It is a new handover on the path of the 5 s bound, and has not been built.
 
 **Tests**, both expected to fail: `tests/cases/core/k50_signed_block_replaced.py` and `faulty_successor_displaces_no_block_that_a_blocking_set_signed`.

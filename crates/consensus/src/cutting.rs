@@ -12,6 +12,8 @@ pub(crate) struct Pipeline {
     pub unlocked_blocks: u64,
     pub unfinalized_blocks: u64,
     pub pending_operations: usize,
+    /// See `OperationLimit::is_congested`.
+    pub is_congested: bool,
     /// The monotonic time at which the parent was cut.
     pub parent_cut_us: u64,
     pub parent_timestamp_us: u64,
@@ -29,7 +31,7 @@ pub(crate) fn get_cut_time_us(
     pipeline: Pipeline,
 ) -> Option<u64> {
     // Under heavy load, waiting for a lock only makes the next block larger and each of its stages slower.
-    let has_backlog = pipeline.pending_operations >= config.backlog_operations;
+    let has_backlog = pipeline.pending_operations >= config.backlog_operations && !pipeline.is_congested;
     if (pipeline.unlocked_blocks >= config.max_unlocked_blocks && !has_backlog)
         || is_window_full(config, pipeline.unfinalized_blocks)
     {
@@ -64,6 +66,12 @@ impl OperationLimit {
         Self { current: maximum, maximum, target_us: config.progress_timeout_us * 3 / 4 }
     }
 
+    /// Whether even small blocks are late. A full pipeline would then stay in the link's queue beyond the term, be
+    /// dropped by the next leader, and delay the next own term.
+    pub fn is_congested(&self) -> bool {
+        self.current < self.maximum / 4
+    }
+
     /// Records that a block of `entry_count` entries needed at least `age_us` to get its lock.
     pub fn record_delay(&mut self, entry_count: usize, age_us: u64) {
         // A small block is late because of the disk or the network, which smaller blocks would not help.
@@ -90,6 +98,7 @@ mod tests {
         unlocked_blocks: 0,
         unfinalized_blocks: 0,
         pending_operations: 0,
+        is_congested: false,
         parent_cut_us: 500,
         parent_timestamp_us: 5_029_500,
     };

@@ -141,6 +141,10 @@ pub enum Message {
     EpochProofs(Vec<Arc<EpochProof>>),
     /// The sender's final header, which opens each connection, or one that shows that the recipient's is of a replaced log.
     FinalHead(Box<FinalityProof>),
+    /// An amnesiac can neither vote in `view` nor sign its timeout, so the sequencer should not wait for it.
+    Abstention {
+        view: u64,
+    },
 }
 
 /// Which connection a message should use, so that votes never queue behind blocks.

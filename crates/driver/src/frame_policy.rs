@@ -87,6 +87,7 @@ impl FrameSummary {
                     | MessageKind::Timeout
                     | MessageKind::Tips
                     | MessageKind::Complaint
+                    | MessageKind::Abstention
                     | MessageKind::Ping,
                 ),
                 _,

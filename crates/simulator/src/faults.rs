@@ -181,6 +181,10 @@ impl Simulation {
         self.world.network.faults = faults;
     }
 
+    pub fn set_max_sync_delay(&mut self, delay_us: u64) {
+        self.world.setup.max_sync_delay_us = delay_us;
+    }
+
     pub fn set_uplink(&mut self, node: NodeIndex, uplink: Uplink) {
         self.world.network.set_uplink(node.into(), uplink);
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use attestlog_network::Lane;
 use attestlog_types::NodeIndex;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -25,6 +26,8 @@ pub struct Uplink {
     pub delay_us: u64,
     /// `None` is unlimited.
     pub bytes_per_second: Option<u64>,
+    /// The most that a frame of the Control lane waits, because it has a connection of its own. `None` is unlimited.
+    pub max_control_queueing_us: Option<u64>,
     /// TCP retransmits a lost message, so it arrives late.
     pub loss_probability: f64,
 }
@@ -94,11 +97,12 @@ impl Network {
     }
 
     /// Queues `byte_count` bytes on the uplink of `from`, and returns the delay that this adds.
-    pub fn reserve_uplink(&mut self, from: ProcessIndex, byte_count: usize, now_us: u64) -> u64 {
+    pub fn reserve_uplink(&mut self, from: ProcessIndex, lane: Lane, byte_count: usize, now_us: u64) -> u64 {
         let (uplink, idle_us) = &mut self.uplinks[from];
         let duration_us = uplink.bytes_per_second.map_or(0, |rate| byte_count as u64 * SECOND / rate);
         *idle_us = now_us.max(*idle_us) + duration_us;
-        *idle_us - now_us + uplink.delay_us
+        let max_queueing_us = uplink.max_control_queueing_us.filter(|_| lane == Lane::Control);
+        (*idle_us - now_us).min(max_queueing_us.map_or(u64::MAX, |it| it + duration_us)) + uplink.delay_us
     }
 
     pub fn is_connected(&self, first: ProcessIndex, second: ProcessIndex) -> bool {

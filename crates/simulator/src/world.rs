@@ -195,10 +195,10 @@ impl World {
         self.draw_delay(self.setup.max_network_delay_us) + u64::from(is_remote) * self.setup.site_delay_us
     }
 
-    pub fn draw_uplink_delay(&mut self, from: ProcessIndex, byte_count: usize) -> u64 {
+    pub fn draw_uplink_delay(&mut self, from: ProcessIndex, lane: Lane, byte_count: usize) -> u64 {
         let loss_probability = self.network.get_uplink(from).loss_probability;
         let is_lost = loss_probability > 0.0 && self.rng.random_bool(loss_probability);
-        self.network.reserve_uplink(from, byte_count, self.now_us)
+        self.network.reserve_uplink(from, lane, byte_count, self.now_us)
             + u64::from(is_lost) * RETRANSMISSION_DELAY_US
     }
 
@@ -275,7 +275,7 @@ impl World {
         size: FrameSize,
         create_task: impl Fn(NodeIndex) -> Task,
     ) {
-        let delay_us = delay_us + self.draw_uplink_delay(from, size.byte_count);
+        let delay_us = delay_us + self.draw_uplink_delay(from, lane, size.byte_count);
         for index in self.network.list_processes(to) {
             if self.network.get_boot(index).is_some() && !self.can_connect(from, index) {
                 continue;

@@ -46,6 +46,35 @@ impl Budget {
     }
 }
 
+/// A peer's link is assumed to carry at least this.
+const MIN_LINK_BYTES_PER_SECOND: u64 = 500_000;
+const MAX_DOUBLING_COUNT: u32 = 3;
+
+/// Returns how long `byte_count` bytes may be in transit on the slowest supported link.
+pub fn get_max_transit_us(byte_count: usize) -> u64 {
+    byte_count as u64 * 1_000_000 / MIN_LINK_BYTES_PER_SECOND
+}
+
+/// Spaces the copies of the same data for one peer, which repeats its request until the data arrives. On a slow link,
+/// an answer to each request would delay the first one further.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ResendBackoff {
+    end_us: u64,
+    copy_count: u32,
+}
+
+impl ResendBackoff {
+    pub fn is_due(&self, now_us: u64) -> bool {
+        now_us >= self.end_us
+    }
+
+    /// `byte_count` includes whatever is queued with the copy.
+    pub fn record_copy(&mut self, byte_count: usize, now_us: u64) {
+        self.end_us = now_us + (get_max_transit_us(byte_count) << self.copy_count);
+        self.copy_count = MAX_DOUBLING_COUNT.min(self.copy_count + 1);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

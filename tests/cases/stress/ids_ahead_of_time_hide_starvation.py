@@ -11,7 +11,6 @@ import time
 from case_support import IS_CONTROL, run_case, wait_until
 from stress_support import create_transfers, list_late_payments, send_payments, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root"]
 OFFSET_SECONDS = 3.9

@@ -17,7 +17,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from stress_support import create_transfers, list_late_payments, send_payments, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root"]
 HAS_STEADY_LOAD = "--steady-load" in sys.argv

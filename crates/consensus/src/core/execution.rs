@@ -55,8 +55,17 @@ impl Core {
     /// Other roles publish a block only under a certificate, whose signers checked its signatures.
     fn must_check_signatures(&self, id: BlockId) -> bool {
         self.context.role == Role::Verifier
-            || (self.sequencer.get_carry_over_target().is_some()
-                && id.height > self.protocol.rules.get_base().height)
+            || (self.expects_carry_over() && id.height > self.protocol.rules.get_base().height)
+    }
+
+    /// A standby whose stream waits in a stopped log will probably inherit the uncertified blocks. Checking their
+    /// signatures means executing them again, for which a term that liars keep short has no time.
+    fn expects_carry_over(&self) -> bool {
+        let stall_us = self.context.clock.get_now_us().saturating_sub(self.protocol.last_finalized_us);
+        let is_waiting_standby = self.sequencer.get_stage().is_none()
+            && self.overdue.suspects_leaders(&self.context)
+            && stall_us > self.context.config.progress_timeout_us;
+        is_waiting_standby || self.sequencer.get_carry_over_target().is_some()
     }
 
     /// Returns the blocks that the executor should hold: the certified ones, then the speculative ones.

@@ -7,7 +7,7 @@ use attestlog_types::{Block, NodeIndex, Role};
 
 use super::{Context, Core, ProtocolState, SequencerState};
 use crate::block_tree::{BlockId, RETAINED_DEPTH, get_block_id, get_parent_id};
-use crate::{Action, ExecutionRequest, MAX_FINAL_BLOCKS_BYTES, Message, Recipients};
+use crate::{Action, ExecutionRequest, Message, Recipients};
 
 /// A request asks for this many blocks for each descendant that was missing too.
 const CHAIN_GROWTH: u32 = 4;
@@ -96,42 +96,6 @@ fn list_fetch_peers(context: &Context, mut holders: Vec<NodeIndex>) -> Vec<NodeI
         holders.iter().copied().chain(others).filter(|peer| *peer != context.node).collect();
     peers.sort_by_key(|peer| !context.peers.is_connected(*peer));
     peers
-}
-
-pub(super) fn handle_block_request(
-    context: &mut Context,
-    protocol: &ProtocolState,
-    from: NodeIndex,
-    id: BlockId,
-) {
-    if let Some(block) = protocol.tree.find_block(id) {
-        context.outbox.send(Recipients::Node(from), Message::Block(block.clone()));
-    } else if id.height <= protocol.tree.get_final_height() {
-        // The finality certificate makes the peer switch to replay.
-        protocol.send_certificates(context, Recipients::Node(from));
-    }
-}
-
-pub(super) fn handle_chain_request(
-    context: &mut Context,
-    protocol: &ProtocolState,
-    from: NodeIndex,
-    id: BlockId,
-    max_blocks: u32,
-) {
-    let mut byte_count = 0;
-    let ancestors = protocol.tree.iter_ancestors(id).take(u64::from(max_blocks).min(RETAINED_DEPTH) as usize);
-    let blocks: Vec<_> = (ancestors.map(|node| node.block.clone()))
-        .take_while(|block| {
-            let has_capacity = byte_count < MAX_FINAL_BLOCKS_BYTES;
-            byte_count += block.as_bytes().len();
-            has_capacity
-        })
-        .collect();
-    match blocks.is_empty() {
-        true => handle_block_request(context, protocol, from, id),
-        false => context.outbox.send(Recipients::Node(from), Message::Chain(blocks)),
-    }
 }
 
 impl Fetcher {

@@ -23,6 +23,7 @@ mod protocol;
 mod replay;
 mod restart;
 mod sampler;
+mod served_blocks;
 mod skips;
 mod status;
 mod term;
@@ -51,6 +52,7 @@ use overdue::OverdueState;
 use protocol::ProtocolState;
 use replay::{Replay, StateSyncNeeded};
 use restart::Handshake;
+use served_blocks::ServedBlocks;
 use term::SequencerState;
 use timeouts::TimeoutCollector;
 use verifier::VerifierState;
@@ -64,6 +66,7 @@ pub struct Core {
     history_gate: HistoryGate,
     heartbeats: Heartbeats,
     fetcher: Fetcher,
+    served_blocks: ServedBlocks,
     replay: Replay,
 
     verifier: VerifierState,
@@ -99,6 +102,7 @@ impl Core {
             history_gate: HistoryGate::new(&context.config, &recovered),
             heartbeats: Heartbeats::default(),
             fetcher: Fetcher::default(),
+            served_blocks: ServedBlocks::default(),
             replay: Replay::new(context.node),
             verifier: VerifierState::new(SafetyWriter::new(None), Vec::new()),
             monitor: LeaderMonitor::new(&context.config, context.committee.get_sequencers().len()),
@@ -122,6 +126,7 @@ impl Core {
         self.context.clock.set_time(now);
         self.dispatch_input(input);
         self.advance();
+        self.served_blocks.record_proposals(&self.context, &self.protocol);
         #[cfg(feature = "fault-injection")]
         self.crash_injector.filter_actions(&mut self.context.outbox.actions);
         actions.append(&mut self.context.outbox.actions);
@@ -209,11 +214,16 @@ impl Core {
             }
             Message::HandshakeReply(reply) => self.handle_handshake_reply(from, *reply),
             Message::BlockRequest { height, block_hash } => {
-                fetch::handle_block_request(context, protocol, from, BlockId { height, hash: block_hash });
+                self.served_blocks.handle_block_request(
+                    context,
+                    protocol,
+                    from,
+                    BlockId { height, hash: block_hash },
+                );
             }
             Message::Block(block) => self.fetcher.handle_block(protocol, Some(from), block),
             Message::ChainRequest { height, block_hash, max_blocks } => {
-                fetch::handle_chain_request(
+                self.served_blocks.handle_chain_request(
                     context,
                     protocol,
                     from,
@@ -237,6 +247,7 @@ impl Core {
             Message::Ping { sent_us, is_nearest } => {
                 self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
             }
+            Message::Pong { .. } if is_to_sequencer => self.overdue.settle_report(context, from),
             Message::Pong { sent_us } => {
                 self.monitor.links.record_pong(from, sent_us, context.clock.get_now_us())
             }
@@ -250,12 +261,14 @@ impl Core {
             Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),
+            Message::Abstention { view } if is_to_sequencer => self.timeouts.record_abstention(from, view),
             Message::Dissent(dissent) if is_to_sequencer => {
                 self.divergence.handle_dissent(context, protocol, from, *dissent)
             }
             Message::Vote { .. }
             | Message::Timeout(_)
             | Message::Tips { .. }
+            | Message::Abstention { .. }
             | Message::Dissent(_)
             | Message::Complaint(_) => {}
         }

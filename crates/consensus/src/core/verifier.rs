@@ -33,11 +33,14 @@ pub(super) struct VerifierState {
     sent_votes: BTreeMap<Vote, Signature>,
     sent_timeout: Option<Box<Timeout>>,
     has_blocking_timeouts: bool,
+    has_abstained: bool,
     /// The view whose sequencer awaits a report. The request can overtake the certificate that opens the view.
     requested_report_view: Option<u64>,
     /// The sequence and the start of one sync that is running.
     timed_sync: Option<(u64, u64)>,
     last_sync_duration_us: u64,
+    /// Halves with each shorter sync.
+    longest_sync_duration_us: u64,
     /// This verifier times out of the earlier views at once.
     first_usable_view: u64,
 }
@@ -51,9 +54,11 @@ impl VerifierState {
             sent_votes: BTreeMap::new(),
             sent_timeout: None,
             has_blocking_timeouts: false,
+            has_abstained: false,
             requested_report_view: None,
             timed_sync: None,
             last_sync_duration_us: 0,
+            longest_sync_duration_us: 0,
             first_usable_view: 0,
         }
     }
@@ -73,6 +78,7 @@ impl VerifierState {
         self.sent_votes.clear();
         self.sent_timeout = None;
         self.has_blocking_timeouts = false;
+        self.has_abstained = false;
     }
 
     pub fn record_sync(&mut self, sequence: u64, now_us: u64) {
@@ -80,6 +86,7 @@ impl VerifierState {
             self.timed_sync.take_if(|(timed_sequence, _)| *timed_sequence <= sequence)
         {
             self.last_sync_duration_us = now_us - start_us;
+            self.longest_sync_duration_us = self.last_sync_duration_us.max(self.longest_sync_duration_us / 2);
         }
     }
 
@@ -218,6 +225,12 @@ impl VerifierState {
         3 * self.last_sync_duration_us
     }
 
+    /// The backoff has a limit, because liars can cause it. They cannot slow this verifier's disk, so a view with a
+    /// backoff also allows the two syncs of a block's votes, each of which can wait for an earlier one.
+    fn add_sync_time(&self, base_timeout_us: u64, timeout_us: u64) -> u64 {
+        timeout_us + u64::from(timeout_us > base_timeout_us) * 4 * self.longest_sync_duration_us
+    }
+
     /// Activity without finality extends the deadline, so that overload slows the log down instead of
     /// ending views. The extension is bounded, because a faulty sequencer can cause activity. After two failed
     /// views, only this verifier's own work earns all of it.
@@ -342,6 +355,17 @@ impl VerifierState {
         }
     }
 
+    /// Without it, each view that a recovered verifier skips would last until the others' progress timeout.
+    fn send_abstention(&mut self, context: &mut Context, protocol: &ProtocolState) {
+        if protocol.rules.get_record().is_amnesiac
+            && protocol.view.failed_view_count > 0
+            && !std::mem::replace(&mut self.has_abstained, true)
+        {
+            let to = Recipients::Node(protocol.get_view_sequencer(context));
+            context.outbox.send(to, Message::Abstention { view: protocol.rules.get_view() });
+        }
+    }
+
     fn send_requested_report(&mut self, context: &mut Context, protocol: &ProtocolState) {
         // In an earlier view the verifier could still attest a block that the report would lack.
         if let Some(view) = self.requested_report_view.take_if(|view| *view <= protocol.rules.get_view()) {
@@ -427,6 +451,9 @@ impl Core {
     pub(super) fn advance_verifier(&mut self) {
         self.protocol.rules.end_amnesia(&LocalChain::new(&self.protocol.tree, &self.protocol.rules));
         self.verifier.send_requested_report(&mut self.context, &self.protocol);
+        if !self.history_gate.is_open() {
+            self.verifier.send_abstention(&mut self.context, &self.protocol);
+        }
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
         if self.protocol.state_sync.is_none()
@@ -477,7 +504,9 @@ impl Core {
             };
             return context.clock.poll_deadline(protocol.view.entered_us + delay_us);
         }
-        let timeout_us = protocol.apply_backoff(context, context.config.progress_timeout_us);
+        let base_timeout_us = context.config.progress_timeout_us;
+        let timeout_us =
+            self.verifier.add_sync_time(base_timeout_us, protocol.apply_backoff(context, base_timeout_us));
         let deadline_us =
             self.verifier.get_progress_deadline_us(context, protocol, &self.monitor, timeout_us);
         if context.clock.poll_deadline(deadline_us + self.overdue.get_extension_us(context, protocol)) {

@@ -210,6 +210,29 @@ fn listed_sequencer_gets_its_turns_while_envelopes_are_overdue_under_the_others(
     assert!(*has_led.borrow());
 }
 
+/// Each report has another envelope, which is valid and `lead_us` ahead of the time.
+#[test]
+fn listed_sequencer_gets_its_turn_soon_only_if_the_ids_that_it_reports_cannot_show_their_wait() {
+    for (lead_us, expects_turn) in [(0, false), (3_900 * MS, true)] {
+        let mut cluster = start_warm_cluster(4);
+        let sequencer = cluster.get_sequencer(3);
+        cluster.get_extra_delay_us = Box::new(move |from, _, _| u64::from(from == sequencer) * 20 * MS);
+        assert_eq!(record_terms(&mut cluster, sequencer, 10 * SECOND), []);
+        let mut has_led = false;
+        for _ in 0..50 {
+            let (amount, time_ms) =
+                (cluster.reserve_amount(), (cluster.get_time(0).wall_us + lead_us) / 1000);
+            let transfer = Operation::new_transfer(TransferId::new(time_ms, amount.into()), 1, 2, amount);
+            let envelope = cluster.keys.sign_envelope(vec![transfer]);
+            cluster.get_process(sequencer).executor.overdue =
+                Some(attestlog_consensus::OverdueEnvelope { envelope, blames_leader: false });
+            cluster.run_for(60 * MS);
+            has_led |= cluster.get_status(0).sequencer == sequencer && cluster.get_status(sequencer).leading;
+        }
+        assert_eq!(has_led, expects_turn, "ids are {lead_us} us ahead");
+    }
+}
+
 #[test]
 fn only_live_sequencer_leads_although_it_is_listed() {
     let mut cluster = start_warm_cluster(4);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use attestlog_types::budget::ResendBackoff;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
@@ -29,6 +30,8 @@ struct Recipient {
     /// The last position that it was sent.
     first_open_number: u64,
     next_reply_us: u64,
+    /// By number, for the open batches that it has requested.
+    backoffs: BTreeMap<u64, ResendBackoff>,
 }
 
 pub(super) struct OwnStream {
@@ -203,7 +206,8 @@ impl OwnStream {
         self.recipients.iter_mut().filter_map(create_announcement).collect()
     }
 
-    /// Answers at most two requests of a peer in a repair interval, each with at most one window.
+    /// Answers at most two requests of a peer in a repair interval, each with at most one window. It omits the
+    /// batches that may still be in transit.
     pub fn answer_request(
         &mut self,
         peer: NodeIndex,
@@ -218,6 +222,17 @@ impl OwnStream {
         recipient.next_reply_us = now_us + REPAIR_INTERVAL_US / 2;
         numbers.sort_unstable();
         numbers.dedup();
+        recipient.backoffs.retain(|number, _| *number >= self.first_open_number);
+        let find_batch =
+            |number: &u64| self.batches.get(number.checked_sub(self.first_open_number)? as usize);
+        numbers.retain(|number| {
+            find_batch(number).is_some() && recipient.backoffs.get(number).is_none_or(|it| it.is_due(now_us))
+        });
+        let envelopes = numbers.iter().filter_map(find_batch).flat_map(|batch| batch.envelopes.iter());
+        let byte_count = envelopes.map(|hashed| hashed.envelope.as_bytes().len()).sum();
+        for number in &numbers {
+            recipient.backoffs.entry(*number).or_default().record_copy(byte_count, now_us);
+        }
         numbers.into_iter().filter_map(|number| self.create_update(number)).collect()
     }
 }

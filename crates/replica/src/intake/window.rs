@@ -5,11 +5,15 @@
 //! it, because a liar can delay anything in its.
 
 use super::limits::{
-    BACKLOG_EXECUTION_US, IntakeLimits, MAX_TARGET_LATENCY_US, PRIORITY_DELAY_US, TARGET_LATENCY_US,
+    BACKLOG_EXECUTION_US, IntakeLimits, MAX_LAG_US, MAX_TARGET_LATENCY_US, PRIORITY_DELAY_US,
+    TARGET_LATENCY_US,
 };
 
 /// For each small block. A mean would follow the load, and a higher target would then add to it.
 const BLOCK_LATENCY_RISE_US: u64 = 100;
+/// The smallest window causes almost no queue, so a latency that it measures means slow disks or a longer route. Up to
+/// this it is adopted at once. More would take the target beyond `MAX_LAG_US`.
+const MAX_ADOPTED_LATENCY_US: u64 = MAX_LAG_US / 2;
 
 /// One batch that has become final.
 pub(super) struct Sample {
@@ -33,6 +37,8 @@ pub(super) struct Window {
     execution_time_us: f64,
     /// The lowest recent time from building a block to its finality. It shows the distance between the sites.
     block_latency_us: u64,
+    /// The last sample exceeded the target although the size was near its minimum.
+    is_at_minimum: bool,
 }
 
 impl Window {
@@ -45,6 +51,7 @@ impl Window {
             executed_weight: 0.0,
             execution_time_us: 0.0,
             block_latency_us: MAX_TARGET_LATENCY_US / 5,
+            is_at_minimum: false,
         }
     }
 
@@ -81,11 +88,13 @@ impl Window {
 
     pub fn record_block_latency(&mut self, block_weight: usize, latency_us: u64) {
         let rise_us = u64::from(block_weight <= self.limits.get_min_window()) * BLOCK_LATENCY_RISE_US;
-        self.block_latency_us = latency_us.min(self.block_latency_us + rise_us);
+        let adopted_us = u64::from(self.is_at_minimum) * MAX_ADOPTED_LATENCY_US;
+        self.block_latency_us = latency_us.min(adopted_us.max(self.block_latency_us + rise_us));
     }
 
     pub fn record_sample(&mut self, sample: Sample) {
         let (size, target_us) = (self.size, self.get_target_us());
+        self.is_at_minimum = false;
         if sample.stream_weight < self.size / 2 {
             return;
         }
@@ -94,6 +103,7 @@ impl Window {
         let (min_window, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
         let other_weight = sample.final_weight.saturating_sub(sample.stream_weight);
         let min_size = min_window + (3 * min_window).saturating_sub(other_weight);
+        self.is_at_minimum = size <= 2 * min_size && sample.latency_us > target_us;
         // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
         // equal share a small window would keep shrinking beside a large one.
         let served_weight = sample.stream_weight.max(sample.final_weight / self.sequencer_count) as u64;

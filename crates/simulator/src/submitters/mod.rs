@@ -142,7 +142,12 @@ impl Submitters {
                 let lie_delay_us = alter_frames(world, &processes[id.get_process_index()], &mut frames);
                 let byte_count = frames.iter().map(Bytes::len).sum();
                 world.record_sent_bytes(id.get_process_index(), byte_count);
-                let uplink_delay_us = world.draw_uplink_delay(id.get_process_index(), byte_count);
+                // A client has a connection of its own too.
+                let uplink_delay_us = world.draw_uplink_delay(
+                    id.get_process_index(),
+                    attestlog_network::Lane::Control,
+                    byte_count,
+                );
                 let delay_us = link.to_submitter.draw_delay(world, id, uplink_delay_us) + lie_delay_us;
                 let connection =
                     Connection::ToSubmitter { from: id.get_process_index(), submitter: id.submitter };

@@ -329,9 +329,8 @@ fn timers_of_301_verifiers_keep_the_bounds() {
     }
 }
 
-/// Known issue: the honest leader carries over eight large blocks of a liar, and executes them twice.
+/// The honest leader carries over eight large blocks of a liar, and has no time to execute them a second time.
 #[test]
-#[should_panic(expected = "the slowest payment exceeds the bound")]
 fn three_liars_keep_the_bound_with_a_block_interval_of_200_ms() {
     let strategy = "sequencer_behavior=ShowCertificatesToFew term=1100 short_term=650 proposal_targets=blocking_set \
         omits_bodies=yes lock_delay=never finality_delay=never handover_delay=never certificate_targets=blocking_set \
@@ -342,4 +341,7 @@ fn three_liars_keep_the_bound_with_a_block_interval_of_200_ms() {
     let attack = Attack { has_costs: true, block_interval_ms: Some(200), ..create_attack(3, strategy) };
     let max_us = attack.run().unwrap().max_us;
     assert!(max_us < RESUME_TIMEOUT_US, "the slowest payment exceeds the bound: {max_us} µs");
+    for seed in 2..=12 {
+        require_max_delay(Attack { seed, duration_us: 12 * SECOND, ..attack }, RESUME_TIMEOUT_US);
+    }
 }

@@ -15,6 +15,7 @@ mod overload;
 mod random;
 mod restart;
 mod sequencer_faults;
+mod slow_links;
 
 use attestlog_simulator::{SECOND, Setup, Simulation};
 

@@ -1,6 +1,7 @@
 //! A sequencer reports the oldest envelope of its stream when that has waited too long.
 
-use super::verifier::is_starved;
+use attestlog_types::NodeIndex;
+
 use super::{get_report_pause_us, get_starvation_memory_us};
 use crate::core::{Context, DivergenceState, OverdueState, ProtocolState};
 use crate::{Action, ExecutionRequest, Message, OverdueEnvelope, OverdueSearch, Recipients};
@@ -39,11 +40,19 @@ impl OverdueState {
         })));
     }
 
+    /// The last report is no longer in transit to `verifier`.
+    pub fn settle_report(&mut self, context: &Context, verifier: NodeIndex) {
+        self.pacer.settle_verifier(context, verifier);
+    }
+
     pub fn report_overdue_envelope(&mut self, context: &mut Context, view: u64, overdue: OverdueEnvelope) {
         let OverdueEnvelope { envelope, blames_leader } = overdue;
-        self.search_us += get_report_pause_us(context, &envelope);
         self.alert_end_us = context.clock.get_now_us() + get_starvation_memory_us(context);
-        if is_starved(context, &envelope) {
+        if !self.pacer.try_start_report(context, &envelope) {
+            return;
+        }
+        self.search_us += get_report_pause_us(context, &envelope);
+        if self.own_starvation_timer.record_report(context, &envelope, true) {
             self.own_starvation_end_us = self.alert_end_us;
         }
         let view = if blames_leader { view } else { NO_VIEW };

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::{Envelope, NodeIndex};
 
+use super::starvation::StarvationTimer;
 use super::{CheckedEnvelope, check_envelope, get_report_pause_us, get_starvation_memory_us};
 use crate::block_tree::BlockId;
 use crate::core::{Context, DivergenceState, LeaderMonitor, OverdueState, ProtocolState};
@@ -55,6 +56,7 @@ pub(in crate::core) struct Reports {
     starvation_ends_us: BTreeMap<NodeIndex, u64>,
     /// The same for every report of old ids, even of an envelope that is final here.
     claim_ends_us: BTreeMap<NodeIndex, u64>,
+    starvation_timers: BTreeMap<NodeIndex, StarvationTimer>,
 }
 
 impl Reports {
@@ -84,12 +86,6 @@ impl Reports {
 fn send_to_leader(context: &mut Context, protocol: &ProtocolState, envelope: Envelope) {
     let message = Message::Overdue { view: protocol.rules.get_view(), envelope };
     context.outbox.send(Recipients::Node(protocol.get_view_sequencer(context)), message);
-}
-
-/// An origin cannot hold back a client's envelope for this long, because the client copies it to the others.
-pub(super) fn is_starved(context: &Context, envelope: &Envelope) -> bool {
-    let max_time_ms = context.clock.now.wall_us.saturating_sub(context.config.starvation_us) / 1000;
-    envelope.get_operations().iter().all(|operation| operation.id.get_time_ms() <= max_time_ms)
 }
 
 fn is_sequencer_majority(context: &Context, count: usize) -> bool {
@@ -122,7 +118,8 @@ impl OverdueState {
         let is_useful =
             !reports.relayed.contains_key(&origin) || reports.proposal_count >= CONCLUSIVE_PROPOSALS;
         let blames_leader = reported_view == view && !is_from_leader && is_useful;
-        let claims_starvation = is_starved(context, &envelope);
+        let timer = self.reports.starvation_timers.entry(origin).or_default();
+        let claims_starvation = timer.is_starved(context, &envelope) || timer.would_start(context, &envelope);
         if claims_starvation {
             self.reports.claim_ends_us.insert(origin, now_us + get_starvation_memory_us(context));
         }
@@ -177,7 +174,11 @@ impl OverdueState {
         // A leader can include each reported envelope at once, so that it is not missing when it is checked.
         if check.sender != context.node
             && state != EnvelopeState::Inadmissible
-            && is_starved(context, &envelope)
+            && self.reports.starvation_timers.entry(check.sender).or_default().record_report(
+                context,
+                &envelope,
+                is_admissible,
+            )
         {
             let end_us = context.clock.get_now_us() + get_starvation_memory_us(context);
             self.reports.starvation_ends_us.insert(check.sender, end_us);

@@ -1,0 +1,18 @@
+# A short overload stops the log on a slow network
+
+**Found by** the simulator (K45), and on real processes by the independent test under stress at cf09303.
+
+**How it showed.** On links of 20 Mbit/s, no payment committed 15 s after an overload of 3 s.
+
+**Cause.** The report named repeated block replies. Counting the simulator's bytes by kind showed three more causes:
+
+| Cause | Fix |
+| --- | --- |
+| Each request for a block in transit was answered in full, also by the leader that had just disseminated it. | A peer gets the same block again only after its transit time at 500 kB/s, which doubles. The proposal is the first copy. |
+| A leader asked for missing batches every 100 ms, and got them each time: 20 MB/s for links of 2.5 MB/s. | The same backoff. |
+| A backlog let the leader queue eight blocks, of which one got a lock. The others were dropped, and still filled the link at its next term. | A leader whose block limit has fallen below a quarter keeps two unlocked blocks. |
+| [Reports](bug-reports-fill-links.md) | Paced by their transit. |
+
+In the simulator, the burst of 180,000 transfers was not final after 20 s with the backoffs and the pacing alone. The shorter pipeline made that 18 s, and counting the proposal 14 s.
+
+**Tests.** `log_resumes_after_a_burst_on_a_slow_network` and `tests/cases/stress/k45_repeated_block_replies_stop_slow_network.py`.
