@@ -13,6 +13,9 @@ A missing or corrupt watermark proves nothing, or an upgrade would make every ve
 **The first fix caused a hang,** which an independent test of it found. One start on an empty mount point advanced the watermark, so the intact disk
 counted as old. A disk now advances it only once it has signed or its amnesia has ended (`late_mount_makes_intact_disk_amnesiac.py`).
 
+That let two disks share a file number. Once a failed start's file could be continued, its first vote lowered the watermark, as a further
+independent test showed. A file that ends before the watermark is now never continued.
+
 **Rejected on paper.** A start counter misses a copy taken while the node runs. A view misses votes within a view, and views restart after a restore.
 A comparison after the store has opened misses a disk whose first start fails, because each start begins a new file.
 

@@ -148,6 +148,8 @@ impl Replay {
         let Some(end) = watermark.read_end()? else { return Ok(()) };
         // The numbers continue across a wipe or restore, so that every earlier disk of the node stays behind.
         self.next_sequence = self.next_sequence.max(end.sequence + 1);
+        // Another disk may have used that file's number, so continuing the file would lower the watermark.
+        self.lone_start.take_if(|_| self.last_file < Some(end));
         if self.carried.condition == Condition::Intact && self.last_file < Some(end) {
             tracing::error!(
                 "the data directory is an old copy or has lost synced data: it lacks batch {} of journal file \

@@ -119,3 +119,13 @@ fn power_loss_with_a_lost_or_corrupt_watermark_leaves_the_disk_intact() {
         assert_eq!((get_voted_height(&store), store.recovered.disk), (height, DiskCondition::Intact));
     }
 }
+
+#[test]
+fn disk_is_damaged_after_votes_on_one_whose_first_start_preceded_its_own() {
+    let (disk, directory) = create_disk();
+    let next_disk = add_watermark(Disk::new_empty(2), &directory);
+    drop(next_disk.open_store().unwrap());
+    append_final_blocks(&mut disk.open_store().unwrap(), 1..=3).unwrap();
+    append_final_blocks(&mut next_disk.open_store().unwrap(), 1..=1).unwrap();
+    assert_eq!(read_condition(&disk), DiskCondition::Damaged);
+}
