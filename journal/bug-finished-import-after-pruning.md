@@ -11,3 +11,6 @@
 **Cost:** None. A batch with rejected rows, or one that an earlier release closed, is still refused, because its results cannot be known.
 
 **Test:** `tests/cases/connectors/k48_finished_import_after_pruning.py`.
+
+**Found by an independent test of that fix:** a corrected batch failed earlier, in a scan, and `import accounts` failed too. The scan's error now counts as well.
+Accounts are sent again and get `account_exists`, since only the pruned block knew who opened them (`corrected_import_refused_after_pruning.py`).

@@ -24,8 +24,11 @@ impl PathLock {
         let name = [".".as_ref(), target.file_name().unwrap_or_default(), ".lock".as_ref()];
         let lock_path = target.with_file_name(OsString::from_iter(name));
         let try_acquire = || -> Result<_> {
-            let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let file = File::from(rustix::fs::open(&lock_path, flags, Mode::from_raw_mode(PUBLIC_MODE))?);
+            let flags = OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            let open_file =
+                |access| rustix::fs::open(&lock_path, flags | access, Mode::from_raw_mode(PUBLIC_MODE));
+            // NFS locks only a writable file, and another user's is only readable.
+            let file = File::from(open_file(OFlags::RDWR).or_else(|_| open_file(OFlags::RDONLY))?);
             file.lock()?;
             // The previous holder may have removed this file.
             let inode = file.metadata()?.ino();

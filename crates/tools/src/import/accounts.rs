@@ -7,6 +7,7 @@ use attestlog_types::{ResultCode, TransferId};
 use super::input::ENVELOPE_ROW_COUNT;
 use super::journal::Journal;
 use super::progress::{Group, Progress};
+use super::queries::is_pruned;
 use super::transfers::MAX_EXPIRY_COUNT;
 
 /// Finds the outcomes of a journal's `ids`. A row whose rejection had a cause that can end becomes unresolved.
@@ -16,7 +17,11 @@ pub async fn resume_accounts(
     submitter: Option<&Submitter>,
     ids: &[Option<TransferId>],
 ) -> Result<()> {
-    progress.resume_ids(reader, submitter, ids, async |_| Ok(())).await?;
+    match progress.resume_ids(reader, submitter, ids, async |_| Ok(())).await {
+        // Sending a row again is safe, and the ledger's state tells whether its account exists.
+        Err(error) if is_pruned(&error) => progress.forget_unresolved_ids(),
+        result => result?,
+    }
     progress.reset_rejections(|result| result != ResultCode::AccountExists);
     Ok(())
 }

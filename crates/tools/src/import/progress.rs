@@ -103,6 +103,10 @@ impl Progress {
         self.submit_groups(submitter, &open_groups, get_id, check_envelope).await
     }
 
+    pub fn forget_unresolved_ids(&mut self) {
+        self.states.iter_mut().filter(|state| state.outcome.is_none()).for_each(|state| state.id = None);
+    }
+
     /// Makes the rejected rows unresolved.
     pub fn start_attempt(&mut self) {
         self.attempt += 1;

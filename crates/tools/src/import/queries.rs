@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
-use attestlog_client::{LookupResult, Reader, Receipt};
+use attestlog_client::{LookupResult, ReadError, Reader, Receipt};
 use attestlog_types::{AccountState, TransferId};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
@@ -45,9 +45,15 @@ impl AccountTable {
 /// No node has the part of the log that can hold `id`.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot establish whether id {id} of an earlier import was paid: {reason}")]
-pub struct UnknownOutcome {
+struct UnknownOutcome {
     id: TransferId,
     reason: &'static str,
+}
+
+/// Returns whether a lookup or a scan failed with `error` because no node has that part of the log.
+pub fn is_pruned(error: &anyhow::Error) -> bool {
+    error.is::<UnknownOutcome>()
+        || matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: true, .. }))
 }
 
 pub enum IdState {

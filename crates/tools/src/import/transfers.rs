@@ -9,7 +9,7 @@ use super::batch::{Batch, BatchName, Lease};
 use super::correction::apply_correction;
 use super::local_evidence::LocalEvidence;
 use super::progress::{Group, Progress, RowState};
-use super::queries::UnknownOutcome;
+use super::queries::is_pruned;
 use super::record::{BatchHistory, BatchStore};
 use super::repeats::RepeatCheck;
 
@@ -33,7 +33,7 @@ impl Payment<'_> {
         let first_lease = history.superseded_leases.first().or(history.leases.first()).copied();
         if let Err(error) = self.resume_batch(&history, retries_rejected).await {
             let is_committed = history.leases.last().is_some_and(|lease| self.store.is_committed(*lease));
-            if !is_committed || !error.is::<UnknownOutcome>() {
+            if !is_committed || !is_pruned(&error) {
                 return Err(error);
             }
             *self.progress = Progress::new(std::mem::take(&mut self.progress.rows));
