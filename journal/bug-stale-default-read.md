@@ -10,6 +10,8 @@
 
 **Options.** A limit on the header's age depends on clocks and leaves seconds of staleness. Comparing servers fails with one gateway.
 
-**Cost.** One more request and a quorum's signatures for each batch of fresh reads of a package. Two new queries and two new peer messages, so packages and tools need upgraded servers.
+**Cost.** One more request and a quorum's signatures for each batch of fresh reads of a package. Two new queries and two new peer messages.
+
+**Failed attempt.** Requiring the proof at once stopped reads during the upgrade, which replaces packages before nodes. It is now required from protocol version 3, and a quorum must confirm an epoch of version 2.
 
 **Test.** `tests/cases/clients/k18_stale_default_read.py` and `k31_receipt_returned_unrenewed.py`. `crates/types/src/freshness_proof.rs`.

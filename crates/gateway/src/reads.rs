@@ -9,6 +9,7 @@ use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{AccountsProof, LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::freshness_proof::FreshnessProof;
 use attestlog_types::health::{HealthProblem, NodeSummary, ProblemKind};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{Currency, CurrencySource, Genesis, Header, NodeIndex, TransferId};
@@ -163,6 +164,12 @@ impl VerifiedReads {
             Query::Readiness => return Err(QueryError::Invalid("only nodes take part in an epoch".into())),
             Query::Holdings | Query::BasicHoldings => {
                 return Err(QueryError::Invalid("only nodes hold blocks".into()));
+            }
+            // A node of an earlier release would close the connection.
+            Query::FreshnessProof { .. } if !FreshnessProof::is_supported(&reader.get_committee()) => {
+                return Err(QueryError::Unavailable(
+                    "a signed freshness round needs protocol version 3".into(),
+                ));
             }
             Query::FreshnessProof { nonce } => Answer::FreshnessProof(reader.prove_freshness(nonce).await?),
             Query::CommitHeight | Query::CommitStatement { .. } => {

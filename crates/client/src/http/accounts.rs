@@ -54,13 +54,13 @@ impl SharedRequest for AccountRequest {
         let bound = server.fetch_height_bound(min_height, self.is_fresh).await?;
         let query = Query::Accounts { ids: ids.clone(), certificate: None };
         let Answer::Accounts { proof, finality: Some(mut finality) } =
-            server.send_query(bound.min_height, false, query).await?
+            server.send_query(bound.min_height, bound.needs_round, query).await?
         else {
             return Err(ServerError::new_mismatch());
         };
         server.verify_finality(&mut finality).await?;
         server.check_height_bound(bound, finality.header.height)?;
-        let Some(proof) = proof else { return Ok((HashMap::new(), bound.min_height)) };
+        let Some(proof) = proof else { return Ok((HashMap::new(), finality.header.height)) };
         if proof.slots.len() > ids.len() {
             return Err(ServerError::new_mismatch());
         }
@@ -70,7 +70,7 @@ impl SharedRequest for AccountRequest {
             let proof = BalanceProof { finality, account: accounts.extract_proof(account.id)? };
             Some((account.id, AccountRead { state, proof }))
         };
-        Ok((accounts.iter_states().filter_map(prove_account).collect(), bound.min_height))
+        Ok((accounts.iter_states().filter_map(prove_account).collect(), finality.header.height))
     }
 }
 

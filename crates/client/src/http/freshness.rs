@@ -1,6 +1,7 @@
 //! Checks that a server's answer reflects every earlier receipt, by the signatures of a quorum.
 
 use attestlog_types::epoch::SignedClaim;
+use attestlog_types::freshness_proof::FreshnessProof;
 use attestlog_types::wire::{Answer, Query};
 
 use super::error::ServerError;
@@ -13,6 +14,8 @@ pub(super) struct HeightBound {
     pub min_height: u64,
     /// The epoch whose quorum has signed `min_height`, for a fresh read.
     fresh_epoch: Option<u64>,
+    /// Whether the server must run an unsigned round instead.
+    pub needs_round: bool,
 }
 
 impl Server {
@@ -23,8 +26,22 @@ impl Server {
         is_fresh: bool,
     ) -> Result<HeightBound, ServerError> {
         if !is_fresh {
-            return Ok(HeightBound { min_height, fresh_epoch: None });
+            return Ok(HeightBound { min_height, fresh_epoch: None, needs_round: false });
         }
+        let result = self.fetch_signed_bound(min_height).await;
+        if result.is_ok() || FreshnessProof::is_supported(&self.trust.verifier.get_committee()) {
+            return result;
+        }
+        // A quorum must confirm that the upgrade is still in progress, or any server could claim it.
+        match Box::pin(self.verify_statements(|_| Ok(()))).await {
+            Ok(committee) if !FreshnessProof::is_supported(&committee) => {
+                Ok(HeightBound { min_height, fresh_epoch: None, needs_round: true })
+            }
+            _ => result,
+        }
+    }
+
+    async fn fetch_signed_bound(&self, min_height: u64) -> Result<HeightBound, ServerError> {
         let (nonce, verifier) = (read_random_bytes(), &self.trust.verifier);
         let Answer::FreshnessProof(proof) =
             self.send_query(0, false, Query::FreshnessProof { nonce }).await?
@@ -39,7 +56,11 @@ impl Server {
         self.check_latest_epoch(proof.epoch)?;
         let fresh_height =
             proof.verify(verifier.get_epochs().select_committee(SignedClaim::Epoch(proof.epoch))?, &nonce)?;
-        Ok(HeightBound { min_height: min_height.max(fresh_height), fresh_epoch: Some(proof.epoch) })
+        Ok(HeightBound {
+            min_height: min_height.max(fresh_height),
+            fresh_epoch: Some(proof.epoch),
+            needs_round: false,
+        })
     }
 
     /// Call it after verifying the header at `height`, which reveals the next epoch if it is a boundary.

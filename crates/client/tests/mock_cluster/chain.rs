@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use attestlog_client::{generate_id, get_unix_time_us};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
+use attestlog_types::account_denial::AccountDenial;
 use attestlog_types::epoch::testing::TestKeys;
-use attestlog_types::epoch::{EpochChain, EpochConfig, EpochProof, HeaderPath};
+use attestlog_types::epoch::{EpochChain, EpochConfig, EpochConfirmation, EpochProof, HeaderPath};
 use attestlog_types::freshness_proof::CommitStatement;
+use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::renewal::Renewal;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::statement::{Claim, Fact, Subject};
@@ -29,16 +31,36 @@ pub struct Chain {
     ledger: Ledger,
     /// `blocks[i]` has height `i + 1`.
     pub blocks: Vec<Block>,
+    /// Those of each block.
+    envelopes: Vec<Vec<Envelope>>,
 }
 
 impl Chain {
     pub fn new(keys: Arc<TestCluster>) -> Self {
-        let accounts = generate_accounts(keys.genesis.account_count);
-        let ledger = Ledger::from_accounts(keys.genesis.clone(), LedgerConfig::default(), accounts).unwrap();
-        let mut chain =
-            Self { epochs: EpochChain::new(keys.genesis.clone()), keys, ledger, blocks: Vec::new() };
+        let mut chain = Self::from_genesis(keys);
         chain.append_block_at(get_unix_time_us() - FIRST_BLOCK_AGE_US, &[]);
         chain
+    }
+
+    fn from_genesis(keys: Arc<TestCluster>) -> Self {
+        let accounts = generate_accounts(keys.genesis.account_count);
+        let ledger = Ledger::from_accounts(keys.genesis.clone(), LedgerConfig::default(), accounts).unwrap();
+        Self {
+            epochs: EpochChain::new(keys.genesis.clone()),
+            keys,
+            ledger,
+            blocks: Vec::new(),
+            envelopes: Vec::new(),
+        }
+    }
+
+    #[allow(dead_code, reason = "crates/cli/tests/faulty_replies uses it")]
+    pub fn copy_log(&self) -> Self {
+        let mut copy = Self { epochs: self.epochs.clone(), ..Self::from_genesis(self.keys.clone()) };
+        for (block, envelopes) in self.blocks.iter().zip(&self.envelopes) {
+            copy.append_block_at(block.get_header().timestamp_us, envelopes);
+        }
+        copy
     }
 
     pub fn get_height(&self) -> u64 {
@@ -58,6 +80,7 @@ impl Chain {
             ExecutionPath::Plain,
         );
         self.blocks.push(block.unwrap());
+        self.envelopes.push(envelopes.into());
         self.ledger.finalize(self.get_height());
     }
 
@@ -144,7 +167,10 @@ impl Chain {
     }
 
     pub fn sign_claim(&self, node: NodeIndex, claim: &Claim) -> Signature {
-        claim.sign(self.keys.genesis.get_first_committee(), &self.keys.node_keys[usize::from(node)])
+        claim.sign(
+            self.epochs.get_committee(claim.epoch).unwrap_or(self.epochs.get_latest()),
+            &self.keys.node_keys[usize::from(node)],
+        )
     }
 
     pub fn sign_renewal(&self, node: NodeIndex, header: attestlog_types::Header) -> Answer {
@@ -168,6 +194,22 @@ impl Chain {
         height: u64,
         query: &Query,
     ) -> Result<QueryReply, QueryError> {
+        let requested_height = match *query {
+            Query::Fact { height, .. } | Query::StateManifest { height } => height,
+            Query::StateChunk { height, .. }
+            | Query::HeaderConfirmations { height }
+            | Query::RenewalSignature { height, .. }
+            | Query::HeaderPath { last_height: height, .. } => Some(height),
+            Query::Entries { position, .. } => {
+                Some(self.select_height(height, BlockSelector::Position(position))?)
+            }
+            _ => None,
+        };
+        if requested_height > Some(self.get_height()) {
+            return Err(QueryError::NotFound("no such block".into()));
+        }
+        let (committee, key) = (self.epochs.get_latest(), &self.keys.node_keys[usize::from(node)]);
+        let is_verifier = committee.is_verifier(node);
         let answer = match *query {
             Query::Accounts { ref ids, ref certificate } => Answer::Accounts {
                 proof: self.prove_accounts(ids, height),
@@ -178,18 +220,23 @@ impl Chain {
             },
             Query::CommitHeight => Answer::CommitHeight(height),
             Query::CommitStatement { ref challenge } => {
-                let key = &self.keys.node_keys[usize::from(node)];
-                Answer::CommitStatement(CommitStatement::sign(
-                    self.epochs.get_latest(),
-                    node,
-                    key,
-                    challenge,
-                    height,
+                Answer::CommitStatement(CommitStatement::sign(committee, node, key, challenge, height))
+            }
+            Query::HeaderConfirmations { height } => {
+                let header = self.prove_finality(height).header;
+                let confirmation =
+                    is_verifier.then(|| HeaderConfirmation::sign(committee, node, key, &header));
+                Answer::HeaderConfirmations(Vec::from_iter(confirmation))
+            }
+            Query::EpochConfirmations { ref nonce } => Answer::EpochConfirmations(Vec::from_iter(
+                is_verifier.then(|| EpochConfirmation::sign(committee, node, key, nonce)),
+            )),
+            Query::AccountDenials(ref request) => {
+                let is_denied = is_verifier && self.prove_accounts(&[request.account], height).is_none();
+                Answer::AccountDenials(Vec::from_iter(
+                    is_denied.then(|| AccountDenial::sign(committee, node, key, request, height)),
                 ))
             }
-            Query::HeaderConfirmations { .. } => Answer::HeaderConfirmations(Vec::new()),
-            Query::EpochConfirmations { .. } => Answer::EpochConfirmations(Vec::new()),
-            Query::AccountDenials(_) => Answer::AccountDenials(Vec::new()),
             Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
             Query::Fact { subject, height: requested, with_signature } => {
                 let height = requested.unwrap_or(height);
@@ -202,7 +249,7 @@ impl Chain {
                 };
                 let header = self.prove_finality(height).header;
                 let (block_hash, timestamp_us) = (header.compute_hash(), header.timestamp_us);
-                let claim = Box::new(Claim { epoch: 0, height, block_hash, timestamp_us, fact });
+                let claim = Box::new(Claim { epoch: header.epoch, height, block_hash, timestamp_us, fact });
                 Answer::Fact { signature: with_signature.then(|| self.sign_claim(node, &claim)), claim }
             }
             Query::Entries { position, count } => {
@@ -245,7 +292,9 @@ impl Chain {
             Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_proof_page(from_epoch)),
             Query::RenewalSignature { height, ref proof } => {
                 let header = match proof {
-                    Some(proof) => proof.verify_ancestor(&self.epochs).unwrap(),
+                    Some(proof) => proof
+                        .verify_ancestor(&self.epochs)
+                        .map_err(|error| QueryError::Invalid(error.to_string()))?,
                     None => self.prove_finality(height).header,
                 };
                 self.sign_renewal(node, header)

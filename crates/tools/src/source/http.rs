@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::ReadError;
 use attestlog_types::account_denial::DenialRequest;
 use attestlog_types::epoch::{EpochChain, EpochProof, SignedClaim};
+use attestlog_types::freshness_proof::FreshnessProof;
 use attestlog_types::state::StateChunk;
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::{
@@ -95,6 +96,23 @@ impl HttpAccess {
         Ok(())
     }
 
+    /// Returns whether a quorum confirms that the latest epoch's protocol version has no signed freshness rounds.
+    fn is_upgrade_confirmed(&self, log: &Source) -> Result<bool> {
+        let (epochs, nonce) = (log.fetch_epochs(u64::MAX)?, rand::random());
+        let committee = epochs.select_committee(SignedClaim::Undated)?;
+        if FreshnessProof::is_supported(committee) {
+            return Ok(false);
+        }
+        let Answer::EpochConfirmations(mut confirmations) =
+            self.send_query(Query::EpochConfirmations { nonce })?
+        else {
+            return Ok(false);
+        };
+        confirmations.sort_by_key(|confirmation| confirmation.verifier);
+        committee.check_quorum(confirmations.iter().map(|confirmation| confirmation.verifier))?;
+        Ok(confirmations.iter().all(|confirmation| confirmation.verify(committee, &nonce).is_ok()))
+    }
+
     fn read_chunk(&self, height: u64, index: u32) -> Result<StateChunk> {
         match self.send_query(Query::StateChunk { height, index })? {
             Answer::StateChunk(bytes) => Ok(StateChunk::decode(&bytes)?),
@@ -128,8 +146,13 @@ impl LogAccess for HttpAccess {
         }
         loop {
             let nonce = rand::random();
-            let Answer::FreshnessProof(proof) = self.send_query(Query::FreshnessProof { nonce })? else {
-                bail!("{} did not answer with a proof of freshness", self.query_url);
+            let proof = match self.send_query(Query::FreshnessProof { nonce }) {
+                Ok(Answer::FreshnessProof(proof)) => proof,
+                Ok(_) => bail!("{} did not answer with a proof of freshness", self.query_url),
+                Err(_) if self.is_upgrade_confirmed(log).unwrap_or(false) => {
+                    return self.read_finality(BlockSelector::Latest);
+                }
+                Err(error) => return Err(error),
             };
             let epochs = log.fetch_epochs(proof.epoch)?;
             let committee = epochs.select_committee(SignedClaim::Undated)?;
