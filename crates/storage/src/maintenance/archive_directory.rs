@@ -212,6 +212,9 @@ impl ArchiveDirectory {
             ranges.retain(|range| !contains(&added, range));
             ranges.insert(ranges.partition_point(|range| range.first_height < added.first_height), added);
         }
+        self.listed_heights = subtract_ranges(self.listed_heights.drain(..).chain([added.get_heights()]), []);
+        // Pruning must go on if the data disk is full. `check_files` tries again, and reports a failure.
+        let _ = self.store_record(context);
         self.compare_with_log(context)?;
         if self.segments.ranges.last().is_some_and(|last| last.last_height == added.last_height) {
             // A restore can replace a later proof and leave every archived block valid.

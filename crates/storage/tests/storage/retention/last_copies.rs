@@ -103,6 +103,20 @@ fn archive_file_that_is_lost_before_a_restart_is_reported_and_refilled() {
 }
 
 #[test]
+fn archive_file_that_is_lost_before_its_first_listing_is_reported() {
+    let disk = create_pruning_disk(Some("/archive"));
+    let store = disk.open_store().unwrap();
+    run_maintenance(&store, 1).unwrap();
+    write_snapshot(&store, 150).unwrap();
+    while store.reader.get_pruned_height() == 0 {
+        run_maintenance(&store, 1).unwrap();
+    }
+    disk.file_system.remove_file(&list_archived_files(&disk)[0]).unwrap();
+    drop(store);
+    assert_eq!(*disk.open_store().unwrap().reader.list_missing_ranges()[0].start(), 1);
+}
+
+#[test]
 fn archived_blocks_are_read_from_any_height_down() {
     let (_disk, store) = create_archiving_store();
     for last_height in 0..=store.reader.get_pruned_height() {
