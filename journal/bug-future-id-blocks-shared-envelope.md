@@ -8,4 +8,6 @@
 
 **Fix.** A call with a future id shares a request only with calls whose newest id has the same second, and those have their own limit of requests in flight.
 
-**Test.** `tests/cases/clients/shared_envelope_future_id_blocks_payments.py`.
+Ids that are past their window, and key lookups, are likewise kept apart from valid ids.
+
+**Test.** `tests/cases/clients/shared_envelope_future_id_blocks_payments.py`, `tests/cases/connectors/pruned_retry_delays_stored_payment.py`.

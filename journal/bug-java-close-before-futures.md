@@ -11,4 +11,4 @@
 **Failed attempt.** Moving the remaining futures to other threads after 100 ms ran a busy executor's continuations concurrently, and past its termination
 (`clients/java_close_bypasses_executor.py`).
 
-**Test.** `tests/cases/clients/java_close_returns_before_futures.py`, `clients/tests/java/JavaCases.java`.
+**Test.** `tests/cases/clients/java_close_returns_before_futures.py`, `tests/cases/clients/java_close_returns_before_follower_future.py`, `clients/tests/java/JavaCases.java`.

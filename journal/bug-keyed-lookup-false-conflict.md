@@ -12,4 +12,4 @@
 
 **Failed attempts.** Following the links from the keyed member missed lookups that were split, partial or reordered (`clients/keyed_member_lookup_false_conflict.py`).
 Giving every later member its logged link reported a shortened group without a key as committed (`clients/lookup_accepts_shortened_group.py`). A lookup now reads
-the entries before such a member, which costs up to three queries, and adopts the link only if the group's first member has a key.
+the entries before such members, once for each block (`clients/lookup_of_keyed_members_stays_pending.py`), and adopts the link only if the group's first member has a key.

@@ -15,5 +15,6 @@ namespace.
 
 **Failed attempt.** The refusal first advised only changing `key_namespace`, which makes the client's earlier keys new ones. It now advises a matching token.
 That still refused the retry of a key that had paid before the upgrade. A refused client now looks its key up in its own namespace, which the gateway allows, and
-returns the first results (`clients/upgrade_of_signer_package_pays_key_again.py`). A lookup that stays pending makes the call pending (`clients/paid_key_is_refused_without_quorum.py`). Each refused call of such a client adds a key lookup to the log. Once the setting
+returns the first results (`clients/upgrade_of_signer_package_pays_key_again.py`). A lookup that stays pending makes the call pending (`clients/paid_key_is_refused_without_quorum.py`), and it also runs
+beside a dead gateway (`clients/paid_key_stays_pending_while_gateway_is_down.py`). Each refused call of such a client adds a key lookup to the log. Once the setting
 is changed, nothing names the earlier namespace, so no client can find its keys.

@@ -42,7 +42,7 @@ impl Client {
         let (mut attempt_reports, mut last_group, mut detail) =
             (Vec::<OutcomeReport>::new(), Vec::new(), None);
         let (mut omission_count, mut pruned_urls) = (0, HashSet::new());
-        let mut refusal = None;
+        let mut refused_attempt = None;
         for step_index in 0.. {
             let is_attempt = matches!(step, Step::Attempt(_));
             match &mut step {
@@ -84,23 +84,25 @@ impl Client {
             let items = Vec::from_iter(last_group.iter().copied().map(LookupItem::Operation));
             let mut collector =
                 Collector::new(&self.shared, &items, Vec::from_iter(Some(0..items.len())), true);
+            // Gateways once took a signer's keys of any namespace, so a key that they refuse may have paid.
+            submission.stops_at_403 = step_index == 0 && is_attempt && self.shared.trust.signer.is_some();
             match submission.submit_batch(&mut collector).await {
-                // Gateways once took a signer's keys of any namespace, so a key that they refuse may have paid.
-                Err(error @ ClientError::Refused { status: 403, .. })
-                    if step_index == 0 && is_attempt && self.shared.trust.signer.is_some() =>
-                {
-                    refusal = Some(error);
+                Err(error @ ClientError::Refused { status: 403, .. }) if submission.stops_at_403 => {
+                    refused_attempt = Some((error, submission.may_have_submitted, last_group.clone()));
                     step = Step::LookUpKey(request.create_lookup(self.shared.clock.get_time_us()));
                     continue;
                 }
-                result => result.map_err(|error| refusal.clone().unwrap_or(error))?,
+                result => {
+                    result.map_err(|error| refused_attempt.take().map_or(error, |(first, ..)| first))?
+                }
             }
             let reports = Vec::from_iter(collector.into_reports());
             let outcomes = Vec::from_iter(reports.iter().map(|report| report.outcome.clone()));
             detail = reports.iter().find_map(|report| report.detail.clone());
-            if let Some(refusal) = refusal.take() {
+            if let Some((refusal, may_have_submitted, attempt)) = refused_attempt.take() {
                 step = match (find_first_position(&outcomes), &outcomes[1]) {
                     (Some(position), _) => Step::ReadFirstAttempt(position),
+                    (None, Outcome::Rejected { .. }) if may_have_submitted => Step::Attempt(attempt),
                     (None, Outcome::Rejected { .. }) => return Err(refusal),
                     (None, _) => Step::Answer(Outcome::Pending(PendingCause::LookupInconclusive)),
                 };

@@ -1,67 +1,77 @@
 //! Finds out which logged members of linked groups belong to a keyed call. Only a group's first member has the key.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use attestlog_types::MAX_ENVELOPE_OPERATIONS;
 use attestlog_types::wire::{Answer, Query};
+use attestlog_types::{Entry, Header, MAX_ENVELOPE_OPERATIONS, Operation};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use super::error::ServerError;
 use super::server::Server;
 use crate::Receipt;
 
-const MAX_CONCURRENT_READS: usize = 32;
-/// How many entries before a member are read to find the start of its group. Most groups are short.
-const READ_COUNTS: [u64; 3] = [16, 512, MAX_ENVELOPE_OPERATIONS as u64];
+const MAX_CONCURRENT_BLOCKS: usize = 64;
+/// Most groups are short. Each further read of a block is this many times as long.
+const FIRST_READ_COUNT: u64 = 32;
 
 impl Server {
-    /// Returns the positions of those `members` whose group has a key. Each is linked to the next entry.
+    /// Returns the positions of those `members` whose group has a key.
     pub(super) async fn find_keyed_positions(
         &self,
         mut members: Vec<Receipt>,
     ) -> Result<HashSet<u64>, ServerError> {
         members.sort_unstable_by_key(Receipt::get_position);
-        let mut reads = Vec::new();
-        for run in members.chunk_by(|left, right| left.get_position() + 1 == right.get_position()) {
-            reads.push(async move { Ok(if self.has_keyed_group(&run[0]).await? { run } else { &[] }) });
-        }
-        let runs: Result<Vec<_>, ServerError> =
-            stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await;
-        Ok(runs?.into_iter().flatten().map(Receipt::get_position).collect())
+        let blocks = members.chunk_by(|left, right| left.get_height() == right.get_height());
+        let searches = Vec::from_iter(blocks.map(|members| self.search_block(members)));
+        let positions = stream::iter(searches).buffer_unordered(MAX_CONCURRENT_BLOCKS).try_concat().await?;
+        Ok(HashSet::from_iter(positions))
     }
 
-    async fn has_keyed_group(&self, member: &Receipt) -> Result<bool, ServerError> {
-        let has_key = |receipt: &Receipt| receipt.get_entry().operation.idempotency_key.is_some();
-        if has_key(member) || member.get_linked_predecessor().is_some_and(|it| has_key(&it)) {
-            return Ok(true);
+    /// `members` are of one block, which holds their whole groups, and ascend by position.
+    async fn search_block(&self, members: &[Receipt]) -> Result<Vec<u64>, ServerError> {
+        let mut operations = HashMap::<u64, Operation>::new();
+        for receipt in
+            members.iter().flat_map(|it| it.get_linked_predecessor().into_iter().chain([it.clone()]))
+        {
+            operations.insert(receipt.get_position(), receipt.get_entry().operation);
         }
-        let (header, end) = (member.get_header(), member.get_position());
-        for count in READ_COUNTS {
-            // A group lies within one block.
-            let start = header.first_position.max(end.saturating_sub(count));
-            if start == end {
-                break;
-            }
-            let query = Query::Entries { position: start, count: (end - start) as u32 };
-            let receipt = match self.send_query(header.height, false, query).await? {
-                Answer::Entries(Some(receipt)) if receipt.finality.header == *header => receipt,
-                Answer::Entries(None) => {
-                    return Err(ServerError::Inconclusive(format!("position {start} is pruned")));
+        let (header, mut read_count) = (members[0].get_header(), FIRST_READ_COUNT);
+        let (mut group_start, mut keyed_positions) = (u64::MAX, Vec::new());
+        for position in members.iter().rev().map(Receipt::get_position) {
+            group_start = group_start.min(position);
+            while operations[&group_start].idempotency_key.is_none() && group_start > header.first_position {
+                if !operations.contains_key(&(group_start - 1)) {
+                    let start = header.first_position.max(group_start.saturating_sub(read_count));
+                    let entries = self.fetch_entries(header, start, group_start).await?;
+                    operations.extend((start..).zip(entries.iter().map(|entry| entry.operation)));
+                    read_count = (FIRST_READ_COUNT * read_count).min(MAX_ENVELOPE_OPERATIONS as u64);
                 }
-                _ => return Err(ServerError::new_mismatch()),
-            };
-            if !(0..receipt.indexes.len()).map(|index| receipt.get_position(index)).eq(start..end) {
-                return Err(ServerError::new_mismatch());
+                if !operations[&(group_start - 1)].linked {
+                    break;
+                }
+                group_start -= 1;
             }
-            receipt.check_inclusion()?;
-            let mut operations = receipt.entries.iter().rev().map(|entry| &entry.operation);
-            if let Some(operation) = operations.find(|it| !it.linked || it.idempotency_key.is_some()) {
-                return Ok(operation.linked);
-            }
-            if start == header.first_position {
-                break;
-            }
+            keyed_positions.extend(operations[&group_start].idempotency_key.map(|_| position));
         }
-        Ok(false)
+        Ok(keyed_positions)
+    }
+
+    /// Returns the entries at the positions `start..end` of the block with the verified `header`.
+    async fn fetch_entries(&self, header: &Header, start: u64, end: u64) -> Result<Vec<Entry>, ServerError> {
+        let query = Query::Entries { position: start, count: (end - start) as u32 };
+        let receipt = match self.send_query(header.height, false, query).await? {
+            Answer::Entries(Some(receipt)) if receipt.finality.header == *header => receipt,
+            Answer::Entries(None) => {
+                return Err(ServerError::Inconclusive(format!("position {start} is pruned")));
+            }
+            _ => return Err(ServerError::new_mismatch()),
+        };
+        if receipt.entries.len() != receipt.indexes.len()
+            || !(0..receipt.indexes.len()).map(|index| receipt.get_position(index)).eq(start..end)
+        {
+            return Err(ServerError::new_mismatch());
+        }
+        receipt.check_inclusion()?;
+        Ok(receipt.entries)
     }
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use attestlog_types::operation::check_currencies;
 use attestlog_types::wire::encode_frame;
-use attestlog_types::{Envelope, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind, Permissions};
+use attestlog_types::{
+    Envelope, Genesis, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind, Permissions,
+};
 use tokio::time::{Instant, sleep_until};
 
 use super::batcher::{Batcher, SharedRequest, send_shared};
@@ -43,14 +45,18 @@ pub(super) struct SubmitRequest {
 #[derive(Clone, Copy, PartialEq)]
 enum IdAge {
     Recent,
-    /// Resolving an old id can take seconds.
+    /// Valid, but perhaps a retry, which needs a lookup.
+    Delayed,
+    /// Past the window or about to be. Resolving that can take seconds.
     Old,
+    /// Its first id has the time 0.
+    KeyLookup,
     /// With the time of the newest id, in seconds.
     Future(u64),
 }
 
 impl SubmitRequest {
-    fn for_operations<'a>(operations: impl Iterator<Item = &'a Operation>) -> Self {
+    fn for_operations<'a>(genesis: &Genesis, operations: impl Iterator<Item = &'a Operation>) -> Self {
         let now_ms = get_cluster_time_us() / 1000;
         let (mut oldest_ms, mut newest_ms, mut permissions) = (now_ms, now_ms, Permissions(0));
         for operation in operations {
@@ -60,10 +66,14 @@ impl SubmitRequest {
         }
         let id_age = if newest_ms - now_ms >= RECENT_ID_MS {
             IdAge::Future(newest_ms / 1000)
-        } else if now_ms - oldest_ms >= RECENT_ID_MS {
-            IdAge::Old
-        } else {
+        } else if now_ms - oldest_ms < RECENT_ID_MS {
             IdAge::Recent
+        } else if now_ms - oldest_ms + RECENT_ID_MS < genesis.id_window_after_ms.into() {
+            IdAge::Delayed
+        } else if oldest_ms == 0 {
+            IdAge::KeyLookup
+        } else {
+            IdAge::Old
         };
         Self { id_age, permissions }
     }
@@ -79,7 +89,7 @@ impl SharedRequest for SubmitRequest {
         let [recent, old, future] = &server.submissions;
         match self.id_age {
             IdAge::Recent => recent,
-            IdAge::Old => old,
+            IdAge::Delayed | IdAge::Old | IdAge::KeyLookup => old,
             IdAge::Future(_) => future,
         }
     }
@@ -126,7 +136,9 @@ pub(super) struct Submission<'a> {
     pub deadline: Instant,
     /// The last valid reply, and its gateway.
     pub last_reply: Option<(&'a Server, Arc<Evidence>)>,
-    may_have_submitted: bool,
+    pub may_have_submitted: bool,
+    /// Makes a gateway's 403 an error even if an attempt may have been submitted.
+    pub stops_at_403: bool,
     /// The `Retry-After` of a missing permission, which applies to this call alone.
     permission_retry_time: Option<Instant>,
 }
@@ -188,6 +200,7 @@ impl<'a> Submission<'a> {
             deadline,
             last_reply: None,
             may_have_submitted: false,
+            stops_at_403: false,
             permission_retry_time: None,
         }
     }
@@ -223,7 +236,9 @@ impl<'a> Submission<'a> {
             let attach_key =
                 |operation: &Operation| (*operation, operation.idempotency_key.and(self.key.clone()));
             let items = Vec::from_iter(operations.map(attach_key));
-            let request = SubmitRequest::for_operations(items.iter().map(|(operation, _)| operation));
+            let genesis = self.shared.trust.verifier.get_genesis();
+            let request =
+                SubmitRequest::for_operations(genesis, items.iter().map(|(operation, _)| operation));
             let reply = send_shared(attempt.server, request, items);
             let error = match attempt.run_request(reply).await {
                 Ok(evidence) => {
@@ -252,6 +267,30 @@ impl<'a> Submission<'a> {
                 collector.detail = Some(description);
             }
         }
-        refusal.filter(|_| !self.may_have_submitted).map_or(Ok(()), Err)
+        let is_stopped =
+            self.stops_at_403 && matches!(refusal, Some(ClientError::Refused { status: 403, .. }));
+        refusal.filter(|_| is_stopped || !self.may_have_submitted).map_or(Ok(()), Err)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::TransferId;
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn valid_ids_share_no_request_with_expired_ids_future_ids_or_key_lookups() {
+        let (genesis, now_ms) = (TestCluster::new(&[1; 4], 1, 1).genesis, get_cluster_time_us() / 1000);
+        let create_request = |time_ms| {
+            let transfer = Operation::new_transfer(TransferId::new(time_ms, 0), 1, 2, 3);
+            SubmitRequest::for_operations(&genesis, std::iter::once(&transfer))
+        };
+        let valid = create_request(now_ms - 3_000);
+        assert!(valid.can_share(create_request(now_ms - 10_000)));
+        for time_ms in [0, now_ms - 3_600_000, now_ms + 3_600_000] {
+            assert!(!valid.can_share(create_request(time_ms)), "id time {time_ms}");
+        }
     }
 }

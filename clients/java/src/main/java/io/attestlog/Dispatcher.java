@@ -71,6 +71,13 @@ final class Dispatcher {
         return result;
     }
 
+    /** Makes {@link #close} wait for {@code result}, which the result of a call completes. */
+    <T> CompletableFuture<T> trackResult(CompletableFuture<T> result) {
+        results.add(result);
+        result.whenComplete((value, error) -> results.remove(result));
+        return result;
+    }
+
     /** Refuses new calls, and waits until the futures of those in progress are complete. */
     void close() {
         synchronized (this) {

@@ -41,7 +41,7 @@ public final class LogFollower {
     public synchronized CompletableFuture<Batch> readBatchAsync() {
         CompletableFuture<Poll> poll = client.dispatcher.runCallAsync(createPoll());
         asyncPoll = poll;
-        asyncBatch = poll.thenApply(Poll::batch);
+        asyncBatch = client.dispatcher.trackResult(poll.thenApply(Poll::batch));
         asyncBatch.whenComplete((batch, error) -> poll.cancel(false));
         return asyncBatch;
     }
