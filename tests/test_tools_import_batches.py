@@ -219,12 +219,12 @@ def test_rerun_keeps_results_and_pays_nothing_when_the_log_cannot_answer(start_l
         path.write_text('retention = "1s"\ntuning.snapshot_interval_entries = 1000\n' + path.read_text())
     cluster.run_command("cluster", "up")
 
-    def is_refused():
+    def is_pruned():
         cluster.submit_transfers(*[make_transfer(1, 2, 1) for _ in range(1000)])
         command = cluster.build_command("import", "transfers", payroll.path)
-        return "cannot establish" in subprocess.run(command, capture_output=True, text=True).stderr
+        return "Its blocks are pruned" in subprocess.run(command, capture_output=True, text=True).stderr
 
-    wait_until(is_refused, "the nodes have pruned the import")
+    wait_until(is_pruned, "the nodes have pruned the import")
     copy = payroll.write_rows(tmp_path / "other" / "copy.csv", (2, 100))
     assert "cannot establish" in payroll.run_refused_import(path=copy)
     assert (payroll.results.read_text(), payroll.read_paid_amount()) == (results, 140)
