@@ -6,7 +6,7 @@
 
 **Cause.** It always began with the block of the last delivered entry, to compare its hash.
 
-**Fix.** If no server has that block and half say that it is pruned, the follower continues by position. It still stops if the log ends before that position, or if no later block begins with it.
+**Fix.** If no server has that block and half say that it is pruned, the follower continues by position. It still stops if the log ends before that position, if no later block begins with it, or if a retained block has the entry before it. The first attempt lacked that last check, and skipped a restored log's entries.
 
 **Cost.** No hash links the two parts, so a restore whose lost blocks are all pruned can go unnoticed.
 

@@ -10,6 +10,8 @@
 
 If a lookup's check fails, only its expired ids become `PENDING`. A follower that starts at the end of the log takes the last entry's block as its cursor, since it otherwise skipped a restored log's new entries.
 
+A signed round below a verified block, or a higher block with an earlier time that the verifiers confirm, also shows a restore.
+
 **Failed attempt.** Deferring the check after any `Unavailable` let a read pass after a restore, in 2 of 2 runs of one build.
 
 **Test.** `tests/cases/connectors/lookup_after_restore_says_expired.py`, `new_follower_skips_entries_after_restore.py`, `tests/cases/clients/lookup_discards_outcomes_with_paused_node.py` and `clients/tests/test_python_continuity.py`.

@@ -14,4 +14,6 @@
 
 **Failed attempt.** Requiring the proof at once stopped reads during the upgrade, which replaces packages before nodes. It is now required from protocol version 3, and a quorum must confirm an epoch of version 2.
 
+A signed height alone let a server answer from a longer log that a restore had replaced, so the verifiers also sign the time of their head. That still admits a replaced log that was dated ahead, and any replaced log until a verifier has the first new block.
+
 **Test.** `tests/cases/clients/k18_stale_default_read.py` and `k31_receipt_returned_unrenewed.py`. `crates/types/src/freshness_proof.rs`.

@@ -17,7 +17,6 @@ from proof_builder import (
     build_block,
     build_epoch_confirmation,
     build_finality,
-    build_freshness_proof,
     encode_header,
     encode_list,
 )
@@ -72,8 +71,9 @@ def confirm_epoch(request, signers=(0, 1, 2), **options):
     return encode_answer("EpochConfirmations", encode_list(confirmations))
 
 
-def prove_freshness(request, height=0, **options):
-    return encode_answer("FreshnessProof", build_freshness_proof(request.body[9:], height, **options))
+def prove_freshness(request):
+    """The mocks' genesis has protocol version 2, under which a confirmed epoch replaces the proof."""
+    return 503
 
 
 class MockHandler(BaseHTTPRequestHandler):

@@ -123,14 +123,6 @@ def build_epoch_confirmation(node_index, nonce, cluster_id=GENESIS.cluster_id, s
     return struct.pack("<H", node_index) + sign(node_index, digest)
 
 
-def build_freshness_proof(nonce, height, signers=(0, 1, 2)):
-    nonces = encode_list([nonce])
-    payload = compute_hash("freshness-challenge", nonces, 3) + struct.pack("<Q", height)
-    digest = compute_digest("commit-statement", GENESIS.cluster_id, payload, version=3)
-    statements = [struct.pack("<HQ", index, height) + sign_digest(index, digest) for index in signers]
-    return bytes(8) + nonces + encode_list(statements)
-
-
 def flip_bit(data, offset):
     changed = bytearray(data)
     changed[offset] ^= 1

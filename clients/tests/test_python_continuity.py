@@ -5,7 +5,8 @@ import struct
 
 import pytest
 from attestlog import LogDivergedError, UnavailableError
-from mock_server import SELECTORS, MockLog, create_client
+from mock_server import SELECTORS, MockLog, create_client, encode_answer
+from proof_builder import GENESIS, compute_digest, compute_hash, encode_header, encode_list, sign_digest
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
 UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (3, 7, 8))
@@ -69,3 +70,58 @@ def test_passing_failure_of_the_check_fails_the_read(start_server):
     drop_last_block(log, client)
     with pytest.raises(UnavailableError):
         client.read_head(timeout=0.3)
+
+
+def sign_as_quorum(tag, version, payload, fields=b""):
+    digest = compute_digest(tag, GENESIS.cluster_id, payload + fields, version)
+    return encode_list([struct.pack("<H", index) + fields + sign_digest(index, digest) for index in range(3)])
+
+
+def test_signed_round_below_a_verified_block_shows_a_restore(start_server):
+    def prove_freshness(request):
+        nonces, head = encode_list([request.body[9:]]), log.headers[-1]
+        bound = struct.pack("<QQ", head.height, head.timestamp_us)
+        statements = sign_as_quorum("commit-statement", 3, compute_hash("freshness-challenge", nonces, 3), bound)
+        return encode_answer("FreshnessProof", bytes(8) + nonces + statements)
+
+    def get_reply(request):
+        return log.get_reply(request) if struct.unpack_from("<Q", request.body)[0] <= log.headers[-1].height else 503
+
+    log = MockLog(1, 1, 1)
+    client = create_client(start_server(get_reply=get_reply, prove_freshness=prove_freshness), timeout=5)
+    assert client.read_head().height == 3
+    log.restore_height(1)
+    with pytest.raises(LogDivergedError):
+        client.read_head()
+
+
+def test_restore_is_noticed_if_the_lost_blocks_were_dated_ahead(start_server):
+    def get_reply(request):
+        if request.query != "HeaderConfirmations":
+            return log.get_reply(request)
+        block_hash = compute_hash("header", encode_header(log.headers[2]))
+        return encode_answer("HeaderConfirmations", sign_as_quorum("header-confirmation", 2, block_hash))
+
+    log = MockLog(1)
+    client = create_client(start_server(get_reply=get_reply), timeout=5)
+    append_after_pause(log, client, LONG_PAUSE_US)
+    log.restore_height(1)
+    append_after_pause(log, client, -LONG_PAUSE_US // 2, block_count=2)
+    with pytest.raises(LogDivergedError):
+        client.read_head()
+
+
+def test_follower_with_a_pruned_cursor_stops_at_retained_replacements(start_server):
+    def get_reply(request):
+        is_pruned = request.query == "Blocks" and struct.unpack_from("<Q", request.body, 9)[0] <= pruned_height
+        return POSSIBLY_PRUNED_REPLY if is_pruned else log.get_reply(request)
+
+    log, pruned_height = MockLog(1, 1), 0
+    server = start_server(get_reply=get_reply)
+    follower = create_client(server).follow_log(1)
+    next(follower)
+    log.restore_height(1)
+    log.append_blocks(0, 1, 1)
+    pruned_height = 2
+    with pytest.raises(LogDivergedError):
+        next(create_client(server, timeout=5).follow_log(cursor=follower.cursor))

@@ -130,7 +130,13 @@ pub trait QueryService: Send + Sync + 'static {
         let reply = self.run_query(min_height, Query::Lookup { ids: ids.to_vec() }).await?;
         let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
         let states = collect_id_states(ids, &answer);
-        Ok(LookupReply { height: reply.height, states, absence: answer.absence, expiry_proof: Vec::new() })
+        Ok(LookupReply {
+            height: reply.height,
+            states,
+            absence: answer.absence,
+            expiry_proof: Vec::new(),
+            detail: None,
+        })
     }
 }
 
@@ -148,6 +154,8 @@ pub struct LookupReply {
     pub absence: Option<AbsenceStatement>,
     /// The statements of a blocking set for the ids that are `IdState::Expired`.
     pub expiry_proof: Vec<AbsenceStatement>,
+    /// Names the nodes that may hold the ids that are `IdState::Unavailable`.
+    pub detail: Option<String>,
 }
 
 #[derive(Clone, Debug)]

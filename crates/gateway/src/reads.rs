@@ -96,8 +96,9 @@ impl VerifiedReads {
             Query::Status => return Ok(read_status(reader, self.collect_problems()).await),
             Query::Account { id, with_proof } => return read_account(reader, id, with_proof).await,
             Query::Lookup { ids } => {
-                let (height, results) = self.read_id_results(&ids).await?;
-                let answer = prove_lookup(reader, &ids, &results).await;
+                let (height, results, detail) = self.read_id_results(&ids).await?;
+                let mut answer = prove_lookup(reader, &ids, &results).await;
+                answer.detail = detail.unwrap_or_default();
                 return Ok(QueryReply { height, answer: Answer::RelayedLookup(Box::new(answer)) });
             }
             Query::Finality(selector) => Answer::Finality(Box::new(reader.read_finality(selector).await?)),
@@ -194,8 +195,12 @@ impl VerifiedReads {
         Ok(QueryReply { height, answer })
     }
 
-    /// Returns the read height and the results.
-    async fn read_id_results(&self, ids: &[TransferId]) -> Result<(u64, Vec<LookupResult>), QueryError> {
+    /// Returns the read height, the results, and the cause of the unconfirmed ones.
+    async fn read_id_results(
+        &self,
+        ids: &[TransferId],
+    ) -> Result<(u64, Vec<LookupResult>, Option<String>), QueryError> {
+        let mut detail = None;
         let mut results = vec![LookupResult::Pending; ids.len()];
         let is_pending = |result: &LookupResult| matches!(result, LookupResult::Pending);
         // `pending` holds only at the height that the nodes were asked for. An outcome above that height
@@ -205,17 +210,18 @@ impl VerifiedReads {
             let indexes: Vec<_> = (0..ids.len()).filter(|index| is_pending(&results[*index])).collect();
             let pending_ids: Vec<_> = indexes.iter().map(|index| ids[*index]).collect();
             let mut is_consistent = true;
-            for (index, result) in indexes.into_iter().zip(self.get_reader().lookup_ids(&pending_ids).await?)
-            {
+            let (new_results, new_detail) = self.get_reader().lookup_ids_with_detail(&pending_ids).await?;
+            detail = detail.or(new_detail);
+            for (index, result) in indexes.into_iter().zip(new_results) {
                 is_consistent &=
                     !matches!(&result, LookupResult::Found(receipt) if receipt.get_height() > height);
                 results[index] = result;
             }
             if !results.iter().any(is_pending) {
-                return Ok((self.get_reader().get_floor_height(), results));
+                return Ok((self.get_reader().get_floor_height(), results, detail));
             }
             if is_consistent {
-                return Ok((height, results));
+                return Ok((height, results, detail));
             }
         }
     }
@@ -353,7 +359,7 @@ impl QueryService for VerifiedReads {
 
     async fn look_up_ids(&self, min_height: u64, ids: &[TransferId]) -> Result<LookupReply, QueryError> {
         self.admit_read(min_height).await?;
-        let (height, results) = self.read_id_results(ids).await?;
+        let (height, results, detail) = self.read_id_results(ids).await?;
         let expired = ids.iter().zip(&results).filter(|(_, result)| matches!(result, LookupResult::Expired));
         let expired_ids: Vec<_> = expired.map(|(id, _)| *id).collect();
         let expiry_proof = match expired_ids.is_empty() {
@@ -361,6 +367,6 @@ impl QueryService for VerifiedReads {
             false => self.get_reader().collect_absence_statements(&expired_ids).await?,
         };
         let states = results.into_iter().map(IdState::from).collect();
-        Ok(LookupReply { height, states, absence: None, expiry_proof })
+        Ok(LookupReply { height, states, absence: None, expiry_proof, detail })
     }
 }

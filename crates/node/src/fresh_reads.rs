@@ -109,6 +109,10 @@ impl RoundTransport for PeerTransport {
 }
 
 impl StatementTransport for PeerTransport {
+    fn get_final_time_us(&self) -> u64 {
+        self.0.replica.chain.get_head().timestamp_us
+    }
+
     async fn query_commit_statement(
         &self,
         verifier: NodeIndex,

@@ -6,7 +6,7 @@ use attestlog_ledger::{Ledger, ReadError};
 use attestlog_storage::StorageError;
 use attestlog_types::account_denial::{AccountDenial, DenialRequest};
 use attestlog_types::epoch::EpochConfirmation;
-use attestlog_types::freshness_proof::CommitStatement;
+use attestlog_types::freshness_proof::{CommitStatement, FreshBound};
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::holdings::has_overlap;
 use attestlog_types::state::BalanceProof;
@@ -200,7 +200,13 @@ impl Replica {
     pub fn sign_commit_height(&self, challenge: &Hash) -> Option<CommitStatement> {
         let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
         let height = self.get_commit_height().filter(|_| committee.is_verifier(self.node))?;
-        Some(CommitStatement::sign(committee, self.node, key, challenge, height))
+        Some(CommitStatement::sign(
+            committee,
+            self.node,
+            key,
+            challenge,
+            FreshBound::new(height, &self.chain.get_head()),
+        ))
     }
 
     fn confirm_epoch(&self, nonce: &[u8; 16]) -> Answer {

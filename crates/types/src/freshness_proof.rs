@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Committee, Domain, Hash, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
+use crate::{Committee, Domain, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError};
 
 const CHALLENGE_DOMAIN: Domain = Domain::new("attestlog/3/freshness-challenge");
 const STATEMENT_DOMAIN: Domain = Domain::new("attestlog/3/commit-statement");
@@ -10,11 +10,30 @@ const STATEMENT_DOMAIN: Domain = Domain::new("attestlog/3/commit-statement");
 /// The most callers that share one round.
 pub const MAX_NONCES: usize = 256;
 
-/// A verifier's commit height after it received a challenge.
+/// What a fresh answer's header must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FreshBound {
+    pub height: u64,
+    /// A log that a restore has replaced may be longer, but its blocks are older.
+    pub timestamp_us: u64,
+}
+
+impl FreshBound {
+    /// For a verifier whose final block is `head`.
+    pub fn new(commit_height: u64, head: &Header) -> Self {
+        Self { height: commit_height.max(head.height), timestamp_us: head.timestamp_us }
+    }
+
+    pub fn is_reached_by(&self, header: &Header) -> bool {
+        header.height >= self.height && header.timestamp_us >= self.timestamp_us
+    }
+}
+
+/// A verifier's commit height and the time of its head, after it received a challenge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommitStatement {
     pub verifier: NodeIndex,
-    pub height: u64,
+    pub bound: FreshBound,
     pub signature: Signature,
 }
 
@@ -24,17 +43,13 @@ impl CommitStatement {
         verifier: NodeIndex,
         key: &SigningKey,
         challenge: &Hash,
-        height: u64,
+        bound: FreshBound,
     ) -> Self {
-        Self {
-            verifier,
-            height,
-            signature: committee.sign_value(key, &STATEMENT_DOMAIN, &(challenge, height)),
-        }
+        Self { verifier, bound, signature: committee.sign_value(key, &STATEMENT_DOMAIN, &(challenge, bound)) }
     }
 
     pub fn verify(&self, committee: &Committee, challenge: &Hash) -> Result<(), VerifyError> {
-        committee.verify_value(self.verifier, &STATEMENT_DOMAIN, &(challenge, self.height), &self.signature)
+        committee.verify_value(self.verifier, &STATEMENT_DOMAIN, &(challenge, self.bound), &self.signature)
     }
 }
 
@@ -57,9 +72,9 @@ impl FreshnessProof {
         CHALLENGE_DOMAIN.hash_value(nonces)
     }
 
-    /// Returns a height that covers every block of `committee`'s epoch that was final before the caller drew `nonce`.
-    /// That covers the whole log only if a final block at or above that height leaves `committee` in office.
-    pub fn verify(&self, committee: &Committee, nonce: &[u8; 16]) -> Result<u64, VerifyError> {
+    /// Returns a bound that covers every block of `committee`'s epoch that was final before the caller drew `nonce`.
+    /// That covers the whole log only if a final block that reaches it leaves `committee` in office.
+    pub fn verify(&self, committee: &Committee, nonce: &[u8; 16]) -> Result<FreshBound, VerifyError> {
         if self.epoch != committee.epoch {
             return Err(VerifyError::WrongEpoch { expected: committee.epoch, actual: self.epoch });
         }
@@ -68,14 +83,21 @@ impl FreshnessProof {
         }
         committee.check_quorum(self.statements.iter().map(|statement| statement.verifier))?;
         let (challenge, mut batch) = (Self::compute_challenge(&self.nonces), SignatureBatch::default());
-        // The previous committee signed the boundary, so a quorum of this one may report less.
-        let mut fresh_height = committee.get_base_header().height;
-        for &CommitStatement { verifier, height, signature } in &self.statements {
-            let digest = committee.compute_value_digest(&STATEMENT_DOMAIN, &(challenge, height));
+        for &CommitStatement { verifier, bound, signature } in &self.statements {
+            let digest = committee.compute_value_digest(&STATEMENT_DOMAIN, &(challenge, bound));
             batch.add_decompressed(committee.get_node_key(verifier), digest, signature);
-            fresh_height = fresh_height.max(height);
         }
-        batch.verify().map(|()| fresh_height)
+        batch.verify().map(|()| self.compute_bound(committee))
+    }
+
+    /// Verifies nothing.
+    pub fn compute_bound(&self, committee: &Committee) -> FreshBound {
+        // The previous committee signed the boundary, so a quorum of this one may report less.
+        let base = FreshBound::new(0, committee.get_base_header());
+        self.statements.iter().fold(base, |highest, CommitStatement { bound, .. }| FreshBound {
+            height: highest.height.max(bound.height),
+            timestamp_us: highest.timestamp_us.max(bound.timestamp_us),
+        })
     }
 }
 
@@ -92,7 +114,13 @@ mod tests {
         let build_proof = |verifiers: &[NodeIndex]| {
             let sign = |&verifier: &NodeIndex| {
                 let key = &cluster.node_keys[usize::from(verifier)];
-                CommitStatement::sign(committee, verifier, key, &challenge, 10 - u64::from(verifier))
+                CommitStatement::sign(
+                    committee,
+                    verifier,
+                    key,
+                    &challenge,
+                    FreshBound { height: 10 - u64::from(verifier), timestamp_us: u64::MAX },
+                )
             };
             FreshnessProof {
                 epoch: 0,
@@ -100,13 +128,16 @@ mod tests {
                 statements: verifiers.iter().map(sign).collect(),
             }
         };
-        assert_eq!(build_proof(&[3, 4]).verify(committee, &[2; 16]), Ok(7));
+        assert_eq!(
+            build_proof(&[3, 4]).verify(committee, &[2; 16]),
+            Ok(FreshBound { height: 7, timestamp_us: u64::MAX })
+        );
         assert!(build_proof(&[3, 4]).verify(committee, &[3; 16]).is_err());
         for verifiers in [&[0, 1, 2, 3][..], &[4, 4], &[4, 5]] {
             assert!(build_proof(verifiers).verify(committee, &[2; 16]).is_err(), "{verifiers:?}");
         }
         let (mut lowered, mut replayed) = (build_proof(&[3, 4]), build_proof(&[3, 4]));
-        lowered.statements[0].height = 1;
+        lowered.statements[0].bound.height = 1;
         replayed.nonces.push([3; 16]);
         assert!(
             lowered.verify(committee, &[2; 16]).is_err() && replayed.verify(committee, &[3; 16]).is_err()

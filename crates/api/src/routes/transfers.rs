@@ -68,10 +68,11 @@ pub(super) async fn get_transfer(
         _ => false,
     };
     let is_available = !matches!(reply.states[..], [IdState::Unavailable]);
-    let LookupResults { height, mut results, absence, .. } =
+    let LookupResults { height, mut results, absence, detail, .. } =
         LookupResults::new(state.get_genesis(), &[id], reply, true);
     let mut result = results.pop().filter(|_| is_available).ok_or_else(|| {
-        Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}"))
+        let cause = detail.map(|detail| format!("; {detail}")).unwrap_or_default();
+        Problem::unavailable(format!("this server lacks the part of the log that could hold id {id}{cause}"))
     })?;
     result.height.get_or_insert(height);
     // A failed renewal does not fail the lookup, because the outcome is still known.
@@ -123,6 +124,9 @@ struct LookupResults {
     /// `pending` and `history_pruned` ids whose part of the log this server could not search. They may have outcomes.
     #[schema(value_type = Vec<String>)]
     unavailable: Vec<TransferId>,
+    /// From a gateway: the nodes that may hold the `pending` ids among those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    detail: Option<String>,
     /// With `receipts=true`: the canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -158,6 +162,7 @@ impl LookupResults {
             expiry_proof,
             linked_entries,
             unavailable,
+            detail: reply.detail,
             epoch_proofs: None,
         }
     }

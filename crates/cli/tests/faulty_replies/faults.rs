@@ -2,7 +2,7 @@
 
 use attestlog_types::NodeIndex;
 use attestlog_types::statement::Fact;
-use attestlog_types::wire::{Answer, Query, QueryError, QueryReply};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 
 use crate::cluster::MockReply;
 use crate::queries::change_subject;
@@ -16,6 +16,8 @@ pub enum Fault {
     OldStateAtHead,
     /// Valid proofs of the epoch that has ended, and no proof of its end.
     OldEpoch,
+    /// Valid proofs of a longer log that a restore has replaced. Only for URL callers, since a `Reader` stops at it.
+    ReplacedLog,
     Omission,
     /// The valid answer to a query about something else.
     OtherSubject,
@@ -27,7 +29,7 @@ pub enum Fault {
 impl Fault {
     pub fn list_all() -> Vec<Self> {
         let mut faults = vec![Self::OldState, Self::OldStateAtHead, Self::OldEpoch, Self::Omission];
-        faults.extend([Self::OtherSubject, Self::OtherKind, Self::Silence]);
+        faults.extend([Self::OtherSubject, Self::OtherKind, Self::Silence, Self::ReplacedLog]);
         // Each variant decodes from its tag and zeros.
         let decode_error =
             |tag| borsh::BorshDeserialize::deserialize(&mut &[&[tag][..], &[0; 64]].concat()[..]).ok();
@@ -57,6 +59,13 @@ impl Fault {
                 .answer_query(node, query)
                 .map(|reply| QueryReply { height: HEAD_HEIGHT, ..reply }),
             Self::OldEpoch => scenario.old_epoch.answer_query(node, query),
+            // A block by its height is not a fresh read.
+            Self::ReplacedLog
+                if matches!(query, Query::Accounts { .. } | Query::Finality(BlockSelector::Latest)) =>
+            {
+                scenario.replaced_log.answer_query(node, query)
+            }
+            Self::ReplacedLog => honest_reply,
             Self::Omission => honest_reply.map(|mut reply| {
                 omit_content(&mut reply.answer);
                 reply
@@ -85,7 +94,7 @@ fn omit_content(answer: &mut Answer) {
         Answer::AccountHistory { entries, .. } => entries.retain(|logged| logged.height < RECENT_HEIGHT),
         Answer::Reports(reports) => reports.clear(),
         Answer::CommitHeight(height) => *height = 0,
-        Answer::CommitStatement(statement) => statement.height = 0,
+        Answer::CommitStatement(statement) => statement.bound.height = 0,
         Answer::FreshnessProof(proof) => proof.statements.truncate(1),
         Answer::AccountDenials(denials) => denials.clear(),
         Answer::HeaderConfirmations(confirmations) => confirmations.clear(),

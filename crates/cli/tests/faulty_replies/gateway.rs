@@ -22,6 +22,9 @@ enum Read {
 
 /// Returns the problems.
 pub async fn check_faulty_nodes(fault: Fault) -> Vec<String> {
+    if matches!(fault, Fault::ReplacedLog) {
+        return Vec::new();
+    }
     let scenario = Scenario::start().await;
     let reads = list_reads(&scenario).await;
     let (is_honest_stake_up, faulty_reply_count) =

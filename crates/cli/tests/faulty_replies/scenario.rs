@@ -38,6 +38,8 @@ pub struct Scenario {
     pub old_epoch: Chain,
     /// The log in its latest epoch, before `recent`.
     pub old_state: Chain,
+    /// `old_state` with empty blocks beyond the head's height.
+    pub replaced_log: Chain,
     pub recent: RecentChanges,
     pub expired_id: TransferId,
 }
@@ -62,6 +64,8 @@ impl Scenario {
         });
         cluster.commit_operations(vec![create_transfer(2)]);
         let old_state = cluster.lock_chain().copy_log();
+        let mut replaced_log = old_state.copy_log();
+        (0..HEAD_HEIGHT).for_each(|_| replaced_log.append_block_at(0, &[]));
         let gateway = start_gateway(&cluster).await;
 
         let (payment, signer_key) = (create_transfer(3), derive_test_key("new signer").get_public_key());
@@ -82,7 +86,7 @@ impl Scenario {
 
         let recent = RecentChanges { payment_id: payment.id, hold_id: hold.id, signer_key };
         let expired_id = create_dated_transfer(-1_800_000).id;
-        Arc::new(Self { cluster, gateway, old_epoch, old_state, recent, expired_id })
+        Arc::new(Self { cluster, gateway, old_epoch, old_state, replaced_log, recent, expired_id })
     }
 }
 

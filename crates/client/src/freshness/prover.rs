@@ -21,6 +21,9 @@ const PROOF_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64);
 const MAX_CONCURRENT_BATCHES: usize = 4;
 
 pub trait StatementTransport: RoundTransport {
+    /// Returns the timestamp of the latest block that is known to be final.
+    fn get_final_time_us(&self) -> u64;
+
     /// Returns the **unverified** answer of `verifier`.
     fn query_commit_statement(
         &self,
@@ -126,7 +129,7 @@ impl<T> StatementRecorder<T> {
     fn select_lowest_quorum(&self, committee: &Committee) -> Option<Vec<CommitStatement>> {
         let verifiers = (committee.epoch, 0)..=(committee.epoch, NodeIndex::MAX);
         let mut statements = Vec::from_iter(self.statements.lock().range(verifiers).map(|(_, it)| *it));
-        statements.sort_by_key(|statement| statement.height);
+        statements.sort_by_key(|statement| statement.bound.height);
         let mut stake = 0;
         let last_index = statements.iter().position(|statement| {
             stake += committee.get_stake(statement.verifier);
@@ -150,12 +153,20 @@ impl<T: StatementTransport> RoundTransport for StatementRecorder<T> {
             return Err(NodeError::InvalidReply(format!("the statement is not that of verifier {verifier}")));
         }
         statement.verify(&committee, &self.challenge)?;
+        // No answer could reach a false time.
+        let is_time_reached = || statement.bound.timestamp_us <= self.prover.transport.get_final_time_us();
+        if !is_time_reached() {
+            self.wait_for_final_height(statement.bound.height).await;
+            if !is_time_reached() {
+                return Err(NodeError::InvalidReply("the statement's time is after its height".into()));
+            }
+        }
         let mut statements = self.statements.lock();
         let lowest = statements.entry((committee.epoch, verifier)).or_insert(statement);
-        if statement.height < lowest.height {
+        if statement.bound.height < lowest.bound.height {
             *lowest = statement;
         }
-        Ok(statement.height)
+        Ok(statement.bound.height)
     }
 
     async fn wait_for_final_height(&self, height: u64) {

@@ -58,8 +58,7 @@ impl SharedRequest for AccountRequest {
         else {
             return Err(ServerError::new_mismatch());
         };
-        server.verify_finality(&mut finality).await?;
-        server.check_height_bound(bound, finality.header.height)?;
+        server.verify_bounded_finality(&mut finality, bound).await?;
         let Some(proof) = proof else { return Ok((HashMap::new(), finality.header.height)) };
         if proof.slots.len() > ids.len() {
             return Err(ServerError::new_mismatch());

@@ -51,8 +51,7 @@ impl Server {
                 header.height
             )));
         }
-        self.verify_finality(&mut proof).await?;
-        self.check_height_bound(bound, proof.header.height)?;
+        self.verify_bounded_finality(&mut proof, bound).await?;
         Ok(proof.header)
     }
 

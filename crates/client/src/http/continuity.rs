@@ -58,6 +58,11 @@ impl LogContinuity {
         if let Some((latest, _)) = state.latest {
             let pause_us = header.timestamp_us.saturating_sub(latest.timestamp_us);
             if pause_us == 0 {
+                // Then one of the two is of a replaced log, and it may be `latest` if that was dated ahead.
+                let is_inconsistent = header.height >= latest.height && *header != latest;
+                if is_inconsistent && state.unchecked.iter().all(|(known, _)| *known != latest) {
+                    state.unchecked.push_back((latest, None));
+                }
                 return due_headers;
             } else if header.height <= latest.height {
                 state.replaced_height.get_or_insert(latest.height);
@@ -70,6 +75,14 @@ impl LogContinuity {
         }
         state.latest = Some((*header, Instant::now()));
         due_headers
+    }
+
+    pub fn get_latest_header(&self) -> Option<Header> {
+        self.lock_state().latest.map(|(header, _)| header)
+    }
+
+    pub fn record_replacement(&self, height: u64) {
+        self.lock_state().replaced_height.get_or_insert(height);
     }
 
     fn check_log_unchanged(&self) -> Result<(), ClientError> {
@@ -165,23 +178,23 @@ impl Server {
                 Err(_) => held = HeldHeader::PossiblyPruned,
             }
         }
-        let state = &mut *self.trust.continuity.lock_state();
-        match held {
-            HeldHeader::PossiblyPruned => {
-                let unchecked = state.unchecked.iter_mut().filter(|(header, _)| header == known);
-                unchecked.for_each(|(_, retry_time)| *retry_time = Some(Instant::now() + RETRY_INTERVAL));
-                return Ok(());
-            }
-            HeldHeader::Present(header) if header.timestamp_us > known.timestamp_us => {
-                state.replaced_height.get_or_insert(known.height);
-            }
-            HeldHeader::Present(header) if *header != *known => {
+        if let HeldHeader::Present(header) = &held
+            && **header != *known
+        {
+            // An older block is usually the replaced one, so the verifiers must confirm it.
+            if header.timestamp_us <= known.timestamp_us && self.confirm_header(header).await.is_err() {
                 let message = format!("the block at height {} is of a replaced log", known.height);
                 return Err(ServerError::InvalidReply(message));
             }
-            HeldHeader::Present(_) | HeldHeader::Pruned => {}
+            self.trust.continuity.record_replacement(known.height);
         }
-        state.unchecked.retain(|(header, _)| header != known);
+        let state = &mut *self.trust.continuity.lock_state();
+        if matches!(held, HeldHeader::PossiblyPruned) {
+            let unchecked = state.unchecked.iter_mut().filter(|(header, _)| header == known);
+            unchecked.for_each(|(_, retry_time)| *retry_time = Some(Instant::now() + RETRY_INTERVAL));
+        } else {
+            state.unchecked.retain(|(header, _)| header != known);
+        }
         Ok(())
     }
 }

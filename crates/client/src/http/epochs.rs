@@ -180,7 +180,7 @@ impl Server {
     }
 
     /// Fails unless a blocking set of the latest committee has signed that `header` is final.
-    async fn confirm_header(&self, header: &Header) -> Result<(), ServerError> {
+    pub(super) async fn confirm_header(&self, header: &Header) -> Result<(), ServerError> {
         let query = Query::HeaderConfirmations { height: header.height };
         let Answer::HeaderConfirmations(confirmations) = self.send_query(0, false, query).await? else {
             return Err(ServerError::new_mismatch());

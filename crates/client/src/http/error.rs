@@ -88,7 +88,7 @@ impl ServerError {
 impl From<QueryError> for ServerError {
     fn from(error: QueryError) -> Self {
         let message = quote_text(&error.to_string());
-        if matches!(error, QueryError::Pruned(_)) {
+        if matches!(error, QueryError::Pruned(_) | QueryError::PossiblyPruned(_)) {
             Self::Pruned(message)
         } else {
             Self::new_unavailable(message)

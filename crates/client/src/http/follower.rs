@@ -103,6 +103,8 @@ enum Poll {
     },
     /// They begin with the block of the cursor's position. The blocks that link it to the cursor are pruned.
     Unlinked(Vec<Arc<Block>>),
+    /// This later block has the position of the last delivered entry.
+    Replaced(Header),
 }
 
 impl Client {
@@ -127,6 +129,10 @@ impl Client {
         };
         match readers.run_read(self.create_deadline(), poll).await? {
             Poll::Blocks(blocks) => return state.add_blocks(blocks),
+            Poll::Replaced(Header { height, .. }) => {
+                return Err(state
+                    .create_divergence_error(&format!("that position is in the block at height {height}")));
+            }
             Poll::Unlinked(blocks) => {
                 let Header { height, first_position, .. } = *blocks[0].get_header();
                 if state.cursor.height > 0
@@ -216,6 +222,13 @@ impl FollowerState {
                 "the head at height {} is not after the cursor",
                 head.height
             )));
+        }
+        if self.cursor.height > 0 && (1..=head.get_end_position()).contains(&position) {
+            match server.fetch_header(0, false, BlockSelector::Position(position - 1)).await {
+                Ok(header) if header.timestamp_us > timestamp_us => return Ok(Poll::Replaced(header)),
+                Ok(_) | Err(ServerError::Pruned(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
         if head.get_end_position() <= position {
             return Ok(Poll::Start { head, cursor: self.cursor });

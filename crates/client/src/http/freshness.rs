@@ -1,10 +1,11 @@
 //! Checks that a server's answer reflects every earlier receipt, by the signatures of a quorum.
 
 use attestlog_types::epoch::SignedClaim;
-use attestlog_types::freshness_proof::FreshnessProof;
+use attestlog_types::freshness_proof::{FreshBound, FreshnessProof};
 use attestlog_types::wire::{Answer, Query};
+use attestlog_types::{FinalityProof, Header};
 
-use super::error::ServerError;
+use super::error::{ServerError, check_min_height};
 use super::read_random_bytes;
 use super::server::Server;
 
@@ -12,6 +13,7 @@ use super::server::Server;
 #[derive(Clone, Copy)]
 pub(super) struct HeightBound {
     pub min_height: u64,
+    min_timestamp_us: u64,
     /// The epoch whose quorum has signed `min_height`, for a fresh read.
     fresh_epoch: Option<u64>,
     /// Whether the server must run an unsigned round instead.
@@ -26,7 +28,12 @@ impl Server {
         is_fresh: bool,
     ) -> Result<HeightBound, ServerError> {
         if !is_fresh {
-            return Ok(HeightBound { min_height, fresh_epoch: None, needs_round: false });
+            return Ok(HeightBound {
+                min_height,
+                min_timestamp_us: 0,
+                fresh_epoch: None,
+                needs_round: false,
+            });
         }
         let result = self.fetch_signed_bound(min_height).await;
         if result.is_ok() || FreshnessProof::is_supported(&self.trust.verifier.get_committee()) {
@@ -35,7 +42,7 @@ impl Server {
         // A quorum must confirm that the upgrade is still in progress, or any server could claim it.
         match Box::pin(self.verify_statements(|_| Ok(()))).await {
             Ok(committee) if !FreshnessProof::is_supported(&committee) => {
-                Ok(HeightBound { min_height, fresh_epoch: None, needs_round: true })
+                Ok(HeightBound { min_height, min_timestamp_us: 0, fresh_epoch: None, needs_round: true })
             }
             _ => result,
         }
@@ -43,6 +50,7 @@ impl Server {
 
     async fn fetch_signed_bound(&self, min_height: u64) -> Result<HeightBound, ServerError> {
         let (nonce, verifier) = (read_random_bytes(), &self.trust.verifier);
+        let verified_header = self.trust.continuity.get_latest_header();
         let Answer::FreshnessProof(proof) =
             self.send_query(0, false, Query::FreshnessProof { nonce }).await?
         else {
@@ -54,18 +62,43 @@ impl Server {
             Box::pin(self.fetch_epochs()).await?;
         }
         self.check_latest_epoch(proof.epoch)?;
-        let fresh_height =
+        let FreshBound { height, timestamp_us } =
             proof.verify(verifier.get_epochs().select_committee(SignedClaim::Epoch(proof.epoch))?, &nonce)?;
+        // In one log, every quorum has a member that reports at least the height of each final block.
+        if let Some(lost_header) = verified_header.filter(|header| header.height > height) {
+            self.trust.continuity.record_replacement(lost_header.height);
+            // The caller then reports the restore at once, instead of waiting for `min_height`.
+            return Ok(HeightBound {
+                min_height: height,
+                min_timestamp_us: 0,
+                fresh_epoch: None,
+                needs_round: false,
+            });
+        }
         Ok(HeightBound {
-            min_height: min_height.max(fresh_height),
+            min_height: min_height.max(height),
+            min_timestamp_us: timestamp_us,
             fresh_epoch: Some(proof.epoch),
             needs_round: false,
         })
     }
 
-    /// Call it after verifying the header at `height`, which reveals the next epoch if it is a boundary.
-    pub(super) fn check_height_bound(&self, bound: HeightBound, height: u64) -> Result<(), ServerError> {
-        super::error::check_min_height(height, bound.min_height)?;
+    /// Like `verify_finality`, for a proof that must reach `bound`.
+    pub(super) async fn verify_bounded_finality(
+        &self,
+        proof: &mut FinalityProof,
+        bound: HeightBound,
+    ) -> Result<(), ServerError> {
+        let Header { height, timestamp_us, .. } = proof.header;
+        // First, so that a replaced log cannot raise the verified height.
+        if timestamp_us < bound.min_timestamp_us {
+            return Err(ServerError::InvalidReply(format!(
+                "the block at height {height} is older than the verifiers' head"
+            )));
+        }
+        self.verify_finality(proof).await?;
+        check_min_height(height, bound.min_height)?;
+        // Verifying a boundary has revealed the next epoch.
         bound.fresh_epoch.map_or(Ok(()), |epoch| self.check_latest_epoch(epoch))
     }
 

@@ -70,11 +70,13 @@ impl SharedRequest for LookupRequest {
 }
 
 impl LookupRequest {
+    /// Returns the server's explanation of the ids without a proof.
     async fn fetch_evidence(
         self,
         server: &Arc<Server>,
         collector: &mut Collector<'_>,
-    ) -> Result<(), ServerError> {
+    ) -> Result<Option<String>, ServerError> {
+        let mut detail = None;
         let ids = Vec::from_iter(collector.iter_open_items().map(LookupItem::get_id));
         for ids in ids.chunks(MAX_LOOKUP_IDS) {
             let evidence = match self.min_height {
@@ -85,8 +87,9 @@ impl LookupRequest {
                 collector.adopt_logged_keys(server, &evidence).await?;
             }
             collector.add_evidence(server, &evidence);
+            detail = detail.or(Some(evidence.detail.clone()).filter(|text| !text.is_empty()));
         }
-        Ok(())
+        Ok(detail)
     }
 
     /// Asks each server once, until no id is pending. Returns descriptions of the failed requests.
@@ -102,7 +105,12 @@ impl LookupRequest {
                 break;
             }
             match attempt.run_request(self.fetch_evidence(attempt.server, collector)).await {
-                Ok(()) => attempt.server.record_success(),
+                Ok(detail) => {
+                    attempt.server.record_success();
+                    collector.detail = detail
+                        .map(|text| format!("{}: {text}", attempt.server.url))
+                        .or(collector.detail.take());
+                }
                 Err(error) => failures.push(attempt.server.record_failure(&error)),
             }
         }
@@ -128,6 +136,7 @@ impl Client {
             }
             collector.accept_pruned_claims();
             failures.insert(0, "no server returned a proof".into());
+            failures.extend(collector.detail.take());
             collector.detail = Some(failures.join("; "));
             reports.extend(collector.into_reports());
         }

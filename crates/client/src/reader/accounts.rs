@@ -211,26 +211,26 @@ impl Reader {
                 send_to_all(batch.remove(&state.account.id).unwrap_or_default(), Ok(read));
             }
             if reply.accounts.is_some() {
-                return Ok(Verdict::Accept(()));
+                return Ok(Verdict::Accept(None));
             }
             absent_stake += committee.get_stake(node);
             absent_height = absent_height.min(height);
             if !self.is_confirmed(&committee, absent_stake) {
                 return Ok(Verdict::AskVerifiers);
             }
-            let read = AccountRead { height: absent_height, state: None, reply: None };
-            send_to_all(mem::take(batch).into_values().flatten(), Ok(read));
-            Ok(Verdict::Accept(()))
+            Ok(Verdict::Accept(Some(absent_height)))
         };
-        self.query_committee(
-            &committee,
-            min_height,
-            query,
-            self.select_account_server(min_height).into(),
-            judge,
-        )
-        .await
-        .map(drop)
+        let candidates = self.select_account_server(min_height).into();
+        if let Some(Some(height)) =
+            self.query_committee(&committee, min_height, query, candidates, judge).await?
+            && self.is_epoch_current(&committee, min_height).await?
+        {
+            send_to_all(
+                mem::take(batch).into_values().flatten(),
+                Ok(AccountRead { height, state: None, reply: None }),
+            );
+        }
+        Ok(())
     }
 
     /// Fresh reads name a certificate that is new to most nodes, so those of one height go to one node, which

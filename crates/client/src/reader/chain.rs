@@ -121,7 +121,10 @@ impl Reader {
         if self.pinned_node.is_some() { 1 } else { self.get_committee().get_nodes().len() }
     }
 
-    async fn query_finality(&self, selector: BlockSelector) -> Result<(NodeIndex, FinalityProof), ReadError> {
+    pub(super) async fn query_finality(
+        &self,
+        selector: BlockSelector,
+    ) -> Result<(NodeIndex, FinalityProof), ReadError> {
         let min_height = self.get_min_height();
         let judge =
             |node, reply| Ok(Verdict::Accept((node, self.check_finality(selector, min_height, reply)?)));

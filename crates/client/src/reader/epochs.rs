@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use attestlog_types::epoch::{Checkpoint, EpochChain, EpochState, Member, Readiness};
-use attestlog_types::wire::{Answer, Query};
+use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Committee, NodeIndex, VerifyError};
 use tokio::time::timeout;
 
 use super::{Reader, make_mismatch_error};
+use crate::block_checks::is_recent;
 use crate::cluster::send_single_query;
 use crate::{NodeError, ReadError};
 
@@ -39,6 +40,32 @@ impl Reader {
         let cluster = self.get_cluster();
         cluster.search_epochs(cluster.list_configured_addresses(false)).await;
         self.get_epochs()
+    }
+
+    /// Call it before believing a blocking set of `committee` without a freshness round: a third of an ended epoch's keys
+    /// could answer too. Unless a recent certificate rules that out, it asks every address for a later epoch.
+    pub(super) async fn is_epoch_current(
+        &self,
+        committee: &Committee,
+        min_height: u64,
+    ) -> Result<bool, ReadError> {
+        let has_recent_head = || {
+            let latest = self.get_cluster().get_latest_finality();
+            latest
+                .is_some_and(|it| it.header.height >= min_height && is_recent(&it.header, self.get_time_us()))
+        };
+        if !self.is_fresh() && !self.is_pinned() && !has_recent_head() {
+            // Boxed, since it is rare and would enlarge the future of every read.
+            Box::pin(async {
+                self.query_finality(BlockSelector::Latest).await?;
+                if !has_recent_head() {
+                    self.search_epochs().await;
+                }
+                Ok::<_, ReadError>(())
+            })
+            .await?;
+        }
+        Ok(self.get_committee().epoch == committee.epoch)
     }
 
     pub(super) async fn reach_checkpoint(&self) -> Result<(), ReadError> {

@@ -114,6 +114,7 @@ impl Reader {
             };
             if let Some(value) =
                 self.query_committee(&committee, min_height, query.clone(), candidates, judge).await?
+                && self.is_epoch_current(&committee, min_height).await?
             {
                 return Ok(value);
             }
@@ -167,6 +168,12 @@ impl Reader {
                     }
                     if let Some(result) = attempt.handle_verdict(node, verdict) {
                         return result.map(Some);
+                    }
+                    // A page needs a blocking set, which the verifiers that have not answered no longer are.
+                    if matches!(query, Query::AccountHistory { .. })
+                        && !committee.is_blocking(committee.get_total_stake() - attempt.pruned_stake)
+                    {
+                        return Err(attempt.into_error());
                     }
                 }
                 _ = epochs.changed() => {}

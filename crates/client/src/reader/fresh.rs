@@ -39,9 +39,7 @@ impl Reader {
         self.check_log_unchanged()?;
         let verified_height = self.get_cluster().get_verified_height();
         let result = self.shared.prover.prove_freshness(nonce).await;
-        let base_height = self.get_committee().get_base_header().height;
-        let get_height =
-            |proof: &FreshnessProof| proof.statements.iter().map(|it| it.height).fold(base_height, u64::max);
+        let get_height = |proof: &FreshnessProof| proof.compute_bound(&self.get_committee()).height;
         self.check_round_result(verified_height, result, get_height)
     }
 
@@ -93,7 +91,13 @@ impl Reader {
             }
             Ok(value) => Ok(value),
             Err(FreshnessError::Rejected { node, error }) => Err(self.make_node_error(node, error)),
-            Err(error) => Err(ReadError::NotFresh(error)),
+            Err(error) => {
+                // A restore may have undone the change that made them verifiers.
+                if matches!(error, FreshnessError::NoQuorum { .. }) {
+                    self.get_cluster().start_epoch_check();
+                }
+                Err(ReadError::NotFresh(error))
+            }
         }
     }
 }
@@ -169,6 +173,11 @@ impl RoundTransport for ClientTransport {
 }
 
 impl StatementTransport for ClientTransport {
+    fn get_final_time_us(&self) -> u64 {
+        let cluster = &self.0.cluster;
+        cluster.get_latest_finality().map_or(cluster.genesis.timestamp_us, |proof| proof.header.timestamp_us)
+    }
+
     async fn query_commit_statement(
         &self,
         verifier: NodeIndex,

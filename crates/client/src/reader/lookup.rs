@@ -1,6 +1,6 @@
 //! Reads of log entries by id.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
@@ -80,13 +80,35 @@ impl Reader {
         self.lookup_ids_within(ids, LookupLimits::default()).await
     }
 
+    /// Like `lookup_ids`. If an id is `Unconfirmed` because of nodes that may hold it, it also returns a text that names them.
+    pub async fn lookup_ids_with_detail(
+        &self,
+        ids: &[TransferId],
+    ) -> Result<(Vec<LookupResult>, Option<String>), ReadError> {
+        let (results, awaited_nodes) = self.survey_ids(ids, LookupLimits::default()).await?;
+        let names = Vec::from_iter(awaited_nodes.into_iter().map(|node| self.get_node_name(node)));
+        let describe_nodes =
+            || format!("these nodes may hold the outcome, and gave no answer about it: {}", names.join(", "));
+        Ok((results, (!names.is_empty()).then(describe_nodes)))
+    }
+
     /// The ids of a failed query are `Unconfirmed`. Fails only if that leaves no other result.
     pub(crate) async fn lookup_ids_within(
         &self,
         ids: &[TransferId],
         limits: LookupLimits,
     ) -> Result<Vec<LookupResult>, ReadError> {
+        Ok(self.survey_ids(ids, limits).await?.0)
+    }
+
+    /// Also returns the nodes that may hold an `Unconfirmed` id.
+    async fn survey_ids(
+        &self,
+        ids: &[TransferId],
+        limits: LookupLimits,
+    ) -> Result<(Vec<LookupResult>, BTreeSet<NodeIndex>), ReadError> {
         self.limit_timeout(limits).ensure_fresh().await?;
+        let mut awaited_nodes = BTreeSet::new();
         let mut results = vec![LookupResult::Unconfirmed; ids.len()];
         let mut members: Vec<Member> = ids.iter().copied().zip(0..).collect();
         members.sort_unstable();
@@ -105,13 +127,18 @@ impl Reader {
             );
             queries = self.limit_timeout(limits).confirm_absences(&mut surveys).await;
             for (members, survey) in surveys {
-                members.iter().for_each(|(id, index)| results[*index] = self.evaluate_evidence(id, &survey));
+                for (id, index) in members {
+                    results[*index] = self.evaluate_evidence(id, &survey);
+                    if matches!(results[*index], LookupResult::Unconfirmed) {
+                        awaited_nodes.extend(self.list_awaited_nodes(id, &survey));
+                    }
+                }
             }
         }
         self.check_log_unchanged()?;
         error
             .filter(|_| results.iter().all(|it| matches!(it, LookupResult::Unconfirmed)))
-            .map_or(Ok(results), Err)
+            .map_or(Ok((results, awaited_nodes)), Err)
     }
 
     /// Returns a reader for the next step of a lookup.
@@ -218,6 +245,17 @@ impl Reader {
         lacking_nodes.retain(|node| !evidence.failed_nodes.contains(node));
         let window_end_us = *self.get_genesis().get_id_window_us(id).end();
         self.is_lacked_everywhere(committee, &lacking_nodes, |oldest| oldest.timestamp_us > window_end_us)
+    }
+
+    fn list_awaited_nodes(&self, id: &TransferId, survey: &Survey) -> Vec<NodeIndex> {
+        let (oldest_headers, window_us) =
+            (self.get_cluster().oldest_headers.lock(), self.get_genesis().get_id_window_us(id));
+        let is_awaited = |node: &NodeIndex| {
+            (!survey.answered_nodes.contains(node) || survey.evidence[id].failed_nodes.contains(node))
+                && oldest_headers.get(node).is_none_or(|oldest| oldest.timestamp_us <= *window_us.end())
+                && self.pinned_node.is_none_or(|pinned| pinned == *node)
+        };
+        survey.committee.get_nodes().filter(is_awaited).collect()
     }
 
     fn evaluate_evidence(&self, id: &TransferId, survey: &Survey) -> LookupResult {

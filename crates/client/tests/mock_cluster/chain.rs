@@ -7,7 +7,7 @@ use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::account_denial::AccountDenial;
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{EpochChain, EpochConfig, EpochConfirmation, EpochProof, HeaderPath};
-use attestlog_types::freshness_proof::CommitStatement;
+use attestlog_types::freshness_proof::{CommitStatement, FreshBound};
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::renewal::Renewal;
 use attestlog_types::state::generate_accounts;
@@ -54,7 +54,6 @@ impl Chain {
         }
     }
 
-    #[allow(dead_code, reason = "crates/cli/tests/faulty_replies uses it")]
     pub fn copy_log(&self) -> Self {
         let mut copy = Self { epochs: self.epochs.clone(), ..Self::from_genesis(self.keys.clone()) };
         for (block, envelopes) in self.blocks.iter().zip(&self.envelopes) {
@@ -219,9 +218,13 @@ impl Chain {
                     .then(|| self.prove_finality(height)),
             },
             Query::CommitHeight => Answer::CommitHeight(height),
-            Query::CommitStatement { ref challenge } => {
-                Answer::CommitStatement(CommitStatement::sign(committee, node, key, challenge, height))
-            }
+            Query::CommitStatement { ref challenge } => Answer::CommitStatement(CommitStatement::sign(
+                committee,
+                node,
+                key,
+                challenge,
+                FreshBound::new(height, self.blocks[height as usize - 1].get_header()),
+            )),
             Query::HeaderConfirmations { height } => {
                 let header = self.prove_finality(height).header;
                 let confirmation =

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_client::{
-    LookupResult, Outcome, ReadError, Reader, Submitter, SubmitterConfig, get_unix_time_us,
+    LookupResult, Outcome, ReadError, Reader, Submitter, SubmitterConfig, generate_id, get_unix_time_us,
 };
+use attestlog_types::statement::Fact;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
-use attestlog_types::{NodeIndex, Operation};
+use attestlog_types::{Action, NodeIndex, Operation};
 
 use crate::chain::Chain;
 use crate::cluster::*;
@@ -210,4 +211,46 @@ async fn renewal_fails_without_a_quorum() {
         _ => Some(chain.answer_query(node, query)),
     });
     assert_eq!(cluster.create_reader().renew_header(2).await, Err(ReadError::NoRenewal { height: 2 }));
+}
+
+/// Returns whether a reader that knows only epoch 0 believes a third of its keys that an open hold does not exist.
+async fn is_hold_denied_by_retired_keys(is_isolated: bool) -> bool {
+    let cluster = MockCluster::start();
+    let hold =
+        Operation::new(generate_id(), Action::Hold { debit: 1, credit: 2, amount: 5, timeout_seconds: 900 });
+    cluster
+        .lock_chain()
+        .append_block_at(get_unix_time_us() - 10_000_000, &[cluster.keys.sign_envelope(vec![hold])]);
+    let old_log = Arc::new(cluster.lock_chain().copy_log());
+    retire_majority(&cluster, 0);
+    let is_reached = move |query: &Query| !is_isolated && matches!(query, Query::EpochProofs { .. });
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| {
+        if node != MAJORITY[1] {
+            return Some(if is_reached(query) {
+                chain.answer_query(node, query)
+            } else {
+                Err(QueryError::NotReady)
+            });
+        }
+        let mut reply = old_log.answer_query(node, query);
+        if let Ok(QueryReply { answer: Answer::Fact { claim, .. }, .. }) = &mut reply {
+            claim.fact = Fact::Hold { id: hold.id, hold: None };
+        }
+        Some(reply)
+    });
+    let reader = cluster.create_reader().with_min_height(2).with_timeout(Duration::from_secs(2));
+    reader.read_hold(hold.id).await.is_ok_and(|read| read.hold.is_none())
+}
+
+#[tokio::test]
+async fn third_of_a_past_epoch_denies_no_hold_while_a_current_node_is_reachable() {
+    assert!(!is_hold_denied_by_retired_keys(false).await);
+}
+
+/// A known issue: to this reader, the case equals a stopped log, for which a minimum height must still be answered.
+#[tokio::test]
+#[should_panic(expected = "the hold was denied")]
+async fn third_of_a_past_epoch_denies_no_hold_to_an_isolated_reader() {
+    let is_denied = async { while !is_hold_denied_by_retired_keys(true).await {} };
+    assert!(tokio::time::timeout(LONG_TIMEOUT, is_denied).await.is_err(), "the hold was denied");
 }

@@ -134,3 +134,11 @@ async fn history_of_a_pruned_period_holds_captures_and_voids() {
     assert_eq!(expected.last().unwrap().entry.operation.kind, OperationKind::Void);
     assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);
 }
+
+#[tokio::test]
+async fn history_of_a_pruned_period_does_not_wait_for_a_silent_verifier() {
+    let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
+    cluster.set_query_handler([MINORITY[0]], |_, _, _| None);
+    let (reader, expected) = (cluster.create_reader(), cluster.lock_chain().list_entries());
+    assert_eq!(tokio::time::timeout(LONG_TIMEOUT / 2, read_whole_history(&reader)).await, Ok(expected));
+}

@@ -1,8 +1,11 @@
 //! Clients that outlive a restore of the whole cluster from an older backup.
 
+use std::time::Duration;
+
 use attestlog_client::{
     BlockCursor, BlockStream, LogChange, ReadError, SubmitError, Submitter, SubmitterConfig,
 };
+use attestlog_types::wire::QueryError;
 
 use crate::chain::Chain;
 use crate::cluster::*;
@@ -102,4 +105,19 @@ async fn submitter_sends_nothing_to_the_restored_log() {
     let error = submitter.submit(vec![create_transfer(1)]).await.unwrap_err();
     assert_eq!(error, SubmitError::Read(LogChange::Replaced { height: ORIGINAL_HEIGHT + 1 }.into()));
     assert_eq!(cluster.lock_chain().get_height(), 9);
+}
+
+#[tokio::test]
+async fn reader_reports_a_restore_that_undoes_a_replacement_of_the_verifiers() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().end_epoch(|config| config.nodes.retain(|node| !MAJORITY.contains(&node.id)));
+    let reader = cluster.create_reader();
+    reader.confirm_fresh_height().await.unwrap();
+    assert_eq!(reader.get_committee().epoch, 1);
+    cluster.set_query_handler(cluster.iter_untrusted_nodes(), |_, _, _| Some(Err(QueryError::NotReady)));
+    restore_cluster(&cluster, 9);
+    let reader = reader.with_timeout(Duration::from_millis(100));
+    let wait_for_change =
+        async { while !matches!(reader.read_account(1).await, Err(ReadError::LogChanged(_))) {} };
+    tokio::time::timeout(LONG_TIMEOUT, wait_for_change).await.unwrap();
 }

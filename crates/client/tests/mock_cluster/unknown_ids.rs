@@ -38,6 +38,8 @@ async fn pruned_id_is_unknown_only_if_no_node_holds_it() {
 
     cluster.set_query_handler([OBSERVER], |_, _, _| Some(Err(QueryError::NotReady)));
     assert!(matches!(reader.lookup_id(payment.id).await, Ok(LookupResult::Unconfirmed)));
+    let detail = reader.lookup_ids_with_detail(&[payment.id]).await.unwrap().1.unwrap();
+    assert!(detail.ends_with(": observer-0"), "{detail}");
 
     report_pruned(&cluster, [OBSERVER], payment.id);
     // The new fee gets `linked_failed` in the log, although the pruned group paid it.

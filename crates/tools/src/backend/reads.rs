@@ -55,10 +55,12 @@ pub fn describe_balance(state: &AccountState, header: &Header) -> Value {
 
 pub async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
     let reader = arguments.cluster.create_reader()?;
-    let state = IdState::from(reader.lookup_id(id).await?);
+    let (mut results, detail) = reader.lookup_ids_with_detail(&[id]).await?;
+    let state = IdState::from(results.remove(0));
     ensure!(
         !matches!(state, IdState::Unavailable),
-        "too few verifiers that hold the log at the time of id {id} answered"
+        "too few verifiers that hold the log at the time of id {id} answered{}",
+        detail.map(|detail| format!("; {detail}")).unwrap_or_default()
     );
     let mut result = ResultBuilder::default().describe_state(id, &state, true);
     // A block of format 1 may have no link to its boundary.

@@ -157,7 +157,8 @@ impl LogAccess for HttpAccess {
             let epochs = log.fetch_epochs(proof.epoch)?;
             let committee = epochs.select_committee(SignedClaim::Undated)?;
             let describe_error = || format!("{} has no valid proof of freshness", self.query_url);
-            let min_height = proof.verify(committee, &nonce).with_context(describe_error)?;
+            let bound = proof.verify(committee, &nonce).with_context(describe_error)?;
+            let min_height = bound.height;
             let Answer::Finality(head) =
                 self.send_query_at(min_height, Query::Finality(BlockSelector::Latest))?
             else {
@@ -166,8 +167,8 @@ impl LogAccess for HttpAccess {
             let header = log.verify_finality(&head)?;
             let height = header.height;
             ensure!(
-                height >= min_height,
-                "{} answered at height {height}, below the fresh height {min_height}",
+                bound.is_reached_by(&header),
+                "{} answered at height {height} with a block before the fresh height {min_height}",
                 self.query_url
             );
             if header.get_child_epoch() == proof.epoch {
