@@ -6,7 +6,7 @@
 
 **Cause.** A lookup ignored unchecked headers, the list kept only the eight longest pauses, and a read needed each old header or the word that it is pruned.
 
-**Fix.** A lookup checks whenever a header is unchecked. Beyond eight, the oldest are checked in the background. A header that one server lacks is asked of all others. If the verifiers have pruned it and its holder is down, which a gateway now says with an error of its own, reads go on and it is retried every 10 s, so a restore stays undetected until a holder of that block returns.
+**Fix.** A lookup checks whenever a header is unchecked. Beyond eight, the oldest are checked in the background. Each header is also asked of the other servers, which get 250 ms if the first has it. If the verifiers have pruned it and its holder is down, which a gateway now says with an error of its own, reads go on and it is retried every 10 s, so a restore stays undetected until a holder of that block returns.
 
 If a lookup's check fails, only its expired ids become `PENDING`. A follower that starts at the end of the log takes the last entry's block as its cursor, since it otherwise skipped a restored log's new entries.
 

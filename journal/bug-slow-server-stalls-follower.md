@@ -6,6 +6,6 @@
 
 **Cause.** Any reply with a block counted as a success, so the follower kept its server. The Rust block stream likewise kept a node that answered just before each hedge.
 
-**Fix.** After a small or slow reply whose last block is over 2 s from the cluster's time, the next request goes to another server. A wrong clock only makes it rotate.
+**Fix.** If a reply's last block is over 2 s from the cluster's time, and its blocks span less than twice the time that it took, the next request goes to another server. A first rule by bytes a second still admitted a server below the peak rate. The block stream leaves a node after an old, small batch. A wrong clock only makes it rotate.
 
 **Test.** `tests/cases/clients/slow_server_stalls_follower.py`.

@@ -4,9 +4,9 @@ import itertools
 import struct
 
 import pytest
-from attestlog import LogDivergedError, UnavailableError
+from attestlog import LogDivergedError, UnavailableError, create_transfer
 from mock_server import SELECTORS, MockLog, create_client, encode_answer
-from proof_builder import GENESIS, compute_digest, compute_hash, encode_header, encode_list, sign_digest
+from proof_builder import GENESIS, build_proof, compute_digest, compute_hash, encode_header, encode_list, sign_digest
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
 UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (3, 7, 8))
@@ -125,3 +125,26 @@ def test_follower_with_a_pruned_cursor_stops_at_retained_replacements(start_serv
     pruned_height = 2
     with pytest.raises(LogDivergedError):
         next(create_client(server, timeout=5).follow_log(cursor=follower.cursor))
+
+
+def test_follower_that_starts_ahead_of_the_log_notices_a_restore(start_server):
+    def get_reply(request):
+        reply = log.get_reply(request)
+        if steps:
+            steps.pop(0)()
+        return reply
+
+    log = MockLog(1)
+    steps = [lambda: log.append_blocks(1), lambda: (log.restore_height(1), log.append_blocks(1, 1))]
+    with pytest.raises(LogDivergedError):
+        next(create_client(start_server(get_reply=get_reply)).follow_log(2))
+
+
+def test_renewal_confirms_no_receipt_whose_holder_is_down(start_server):
+    def get_reply(request):
+        is_head = SELECTORS[request.body[9]] == "Latest"
+        return encode_answer("Finality", proof.finality) if is_head else POSSIBLY_PRUNED_REPLY
+
+    proof = build_proof(create_transfer(1, 2, 3))
+    with pytest.raises(UnavailableError):
+        create_client(start_server(get_reply=get_reply), timeout=1).renew_receipt(proof.encode_range_receipt())

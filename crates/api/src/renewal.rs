@@ -25,7 +25,7 @@ impl ApiState {
             {
                 Ok(Answer::Finality(proof)) => Ok(Some(proof.header)),
                 Ok(_) => Err(RenewalError::Source(make_mismatch_error())),
-                Err(QueryError::Pruned(_) | QueryError::PossiblyPruned(_)) => Ok(None),
+                Err(QueryError::Pruned(_)) => Ok(None),
                 Err(QueryError::NotFound(_)) => Err(RenewalError::Invalid(VerifyError::NotInLog { height })),
                 Err(error) => Err(RenewalError::Source(error)),
             }

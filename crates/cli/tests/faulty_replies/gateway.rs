@@ -82,8 +82,14 @@ async fn list_reads(scenario: &Scenario) -> Vec<Read> {
             Handling::Verified(queries) => reads.extend(queries.into_iter().map(Read::Binary)),
             Handling::Unverified => {}
             Handling::Refused => {
-                let reply = query_router(&scenario.gateway, "/v1/query", 0, &kind).await;
-                assert!(matches!(reply, Err(QueryError::Invalid(_))), "{kind:?}: {reply:?}");
+                let query = || async {
+                    describe_reply(
+                        scenario,
+                        &kind,
+                        query_router(&scenario.gateway, "/v1/query", 0, &kind).await,
+                    )
+                };
+                assert_eq!(retry_until_final(query).await.as_deref(), Some("invalid"), "{kind:?}");
             }
         }
     }

@@ -7,20 +7,19 @@ use std::time::Duration;
 
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Block, Header};
-use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 
 use super::error::ServerError;
 use super::server::Server;
 use super::{Client, ClientError};
-use crate::block_checks::{check_header_chain, decode_blocks, is_recent};
+use crate::block_checks::{check_header_chain, decode_blocks, decode_header, is_recent};
 use crate::get_cluster_time_us;
 
 /// About 40,000 entries, which share one certificate check.
 pub(super) const RUN_BYTES: u32 = 1 << 20;
 const MIN_RUN_BYTES: u32 = 16 << 10;
-/// A server that takes longer for a run may not keep up with the log.
-const MAX_RUN_DURATION: Duration = Duration::from_secs(1);
+/// A server must deliver old blocks this many times as fast as they were made.
+const MIN_CATCH_UP_FACTOR: u32 = 2;
 const MAX_POLL_DURATION: Duration = Duration::from_secs(2);
 
 impl Server {
@@ -80,8 +79,9 @@ impl Server {
                 check_header_chain(from_height, &blocks, &finality.header)?;
                 self.verify_finality(&mut finality).await?;
                 // Valid blocks may still arrive more slowly than the log grows, so the next request tries another server.
-                let is_small = blocks.iter().map(Bytes::len).sum::<usize>() < max_bytes as usize / 2;
-                let is_slow = is_small || start_time.elapsed() > MAX_RUN_DURATION;
+                let span_us =
+                    finality.header.timestamp_us.saturating_sub(decode_header(&blocks[0])?.timestamp_us);
+                let is_slow = Duration::from_micros(span_us) < MIN_CATCH_UP_FACTOR * start_time.elapsed();
                 if is_slow && !is_recent(&finality.header, get_cluster_time_us()) {
                     self.lower_priority();
                 }

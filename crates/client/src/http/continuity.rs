@@ -11,7 +11,7 @@ use attestlog_types::Header;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, encode_frame};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::error::ServerError;
 use super::server::Server;
@@ -26,6 +26,8 @@ const MAX_WAITING_HEADERS: usize = 8;
 const MAX_UNCHECKED_HEADERS: usize = 64;
 /// Above the time that a gateway waits for a silent node.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a read waits for the other servers, once its own has shown the block.
+const COMPARISON_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -135,7 +137,10 @@ impl Server {
     pub(super) async fn fetch_retained_header(&self, height: u64) -> Result<Option<Header>, ServerError> {
         match self.fetch_held_header(height).await? {
             HeldHeader::Present(header) => Ok(Some(*header)),
-            HeldHeader::Pruned | HeldHeader::PossiblyPruned => Ok(None),
+            HeldHeader::Pruned => Ok(None),
+            HeldHeader::PossiblyPruned => Err(ServerError::Inconclusive(format!(
+                "a node that may hold height {height} does not answer"
+            ))),
         }
     }
 
@@ -176,6 +181,17 @@ impl Server {
                 Ok(HeldHeader::Pruned) => {}
                 Ok(other) => held = other,
                 Err(_) => held = HeldHeader::PossiblyPruned,
+            }
+        }
+        // Nor does its old proof of that block. A newer block at that height needs no trust.
+        let deadline = Instant::now() + COMPARISON_TIMEOUT;
+        while matches!(&held, HeldHeader::Present(header) if **header == *known)
+            && let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await
+        {
+            if let Ok(HeldHeader::Present(header)) = reply
+                && header.timestamp_us > known.timestamp_us
+            {
+                held = HeldHeader::Present(header);
             }
         }
         if let HeldHeader::Present(header) = &held

@@ -268,10 +268,12 @@ impl FollowerState {
     fn deliver_blocks(&mut self, mut blocks: Vec<Arc<Block>>) -> EntryBatch {
         let position = self.cursor.position;
         self.tip = blocks.last().map(|block| *block.get_header());
+        // A block that ends at `position` becomes the cursor's too, so that a restore of it is noticed.
         blocks.retain(|block| {
-            block.get_header().entry_count > 0 && block.get_header().get_end_position() > position
+            block.get_header().entry_count > 0 && block.get_header().get_end_position() >= position
         });
         self.cursor = blocks.last().map_or(self.cursor, |block| Cursor::from_header(block.get_header()));
+        blocks.retain(|block| block.get_header().get_end_position() > position);
         EntryBatch { blocks, first_position: position }
     }
 

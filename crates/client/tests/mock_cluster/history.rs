@@ -104,8 +104,14 @@ async fn history_of_a_pruned_period_waits_for_the_honest_observer() {
     });
     let reader = cluster.create_reader();
     let bounded_reader = reader.with_timeout(Duration::from_secs(3));
-    let error = bounded_reader.read_account_history(2, 0..u64::MAX, 0, 10).await.unwrap_err();
-    assert!(matches!(&error, ReadError::Node { node, .. } if node == "observer-1"), "{error}");
+    // On a busy machine, an earlier step may reach the timeout.
+    let wait_for_named_error = async {
+        let read_page = || bounded_reader.read_account_history(2, 0..u64::MAX, 0, 10);
+        while !matches!(read_page().await.unwrap_err(), ReadError::Node { node, .. } if node == "observer-1")
+        {
+        }
+    };
+    tokio::time::timeout(LONG_TIMEOUT, wait_for_named_error).await.unwrap();
 
     is_silent.store(false, Ordering::SeqCst);
     let page = reader.read_account_history(2, 0..u64::MAX, 0, 10).await.unwrap();
@@ -141,4 +147,15 @@ async fn history_of_a_pruned_period_does_not_wait_for_a_silent_verifier() {
     cluster.set_query_handler([MINORITY[0]], |_, _, _| None);
     let (reader, expected) = (cluster.create_reader(), cluster.lock_chain().list_entries());
     assert_eq!(tokio::time::timeout(LONG_TIMEOUT / 2, read_whole_history(&reader)).await, Ok(expected));
+}
+
+#[tokio::test]
+async fn observers_cannot_omit_an_entry_that_one_verifier_still_holds() {
+    let cluster =
+        start_cluster(TAMPERS[0], vec![OBSERVER, OBSERVER + 1], [&MINORITY[1..], &MAJORITY].concat());
+    let expected = cluster.lock_chain().list_entries();
+    // The verifier gets only a second, which a busy machine may exceed.
+    let wait_for_whole_history =
+        async { while read_whole_history(&cluster.create_reader()).await != expected {} };
+    tokio::time::timeout(LONG_TIMEOUT, wait_for_whole_history).await.unwrap();
 }

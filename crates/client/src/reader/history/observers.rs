@@ -1,10 +1,11 @@
 //! Reads of a history that only observers hold. They have no stake, so the pages of all of them are merged.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use attestlog_types::NodeIndex;
 use attestlog_types::wire::{Answer, LoggedEntry, QueryReply};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use super::{HistoryPage, PageRequest};
@@ -12,6 +13,7 @@ use crate::reader::failover::Verdict;
 use crate::reader::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError};
 
+const VERIFIER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_PROOFS: usize = 32;
 
 impl Reader {
@@ -22,7 +24,10 @@ impl Reader {
             Some(node) => vec![node],
             None => Vec::from_iter(self.get_committee().get_observers()),
         };
-        let replies = try_join_all(nodes.iter().map(|node| self.query_observer(*node, request))).await?;
+        let (replies, verifier_pages) = tokio::try_join!(
+            try_join_all(nodes.iter().map(|node| self.query_observer(*node, request))),
+            async { Ok(self.collect_verifier_pages(request).await) }
+        )?;
         let (mut pages, mut proven_entries, mut last_error) = (Vec::new(), BTreeMap::new(), None);
         for (node, reply) in nodes.into_iter().zip(replies) {
             match reply {
@@ -40,10 +45,33 @@ impl Reader {
                 Err(error) => last_error = Some(error),
             }
         }
-        match last_error.filter(|_| pages.is_empty()) {
-            Some(error) => Err(error),
-            None => Ok(merge_pages(pages, request.head.height, request.limit as usize)),
+        if let Some(error) = last_error.filter(|_| pages.is_empty()) {
+            return Err(error);
         }
+        for page in verifier_pages {
+            if self.find_false_entry(&page.entries, &mut proven_entries).await?.is_none() {
+                pages.push(page);
+            }
+        }
+        Ok(merge_pages(pages, request.head.height, request.limit as usize))
+    }
+
+    /// Less than a third of the stake may have a longer retention. Such pages only add entries, so none is required.
+    async fn collect_verifier_pages(&self, request: &PageRequest) -> Vec<HistoryPage> {
+        let (reader, committee) =
+            (&self.with_timeout(self.timeout.min(VERIFIER_TIMEOUT)), self.get_committee());
+        let verifiers = committee
+            .get_verifiers()
+            .filter(|node| !self.is_pinned() && !self.begins_after_page(*node, request));
+        let replies = join_all(verifiers.map(|node| reader.query_observer(node, request))).await;
+        replies.into_iter().flatten().flatten().collect()
+    }
+
+    /// Returns whether the log of `node` was last seen to begin too late for `request`.
+    fn begins_after_page(&self, node: NodeIndex, request: &PageRequest) -> bool {
+        self.get_cluster().oldest_headers.lock().get(&node).is_some_and(|oldest| {
+            oldest.timestamp_us >= request.from_us && oldest.first_position > request.from_position
+        })
     }
 
     /// The inner error shows that `node` has nothing to add: it lacks the period, or it is faulty.
@@ -71,10 +99,7 @@ impl Reader {
             Err(error) => NodeError::Unreachable(error.to_string()),
         };
         let error = self.make_node_error(node, cause);
-        let begins_later = self.get_cluster().oldest_headers.lock().get(&node).is_some_and(|oldest| {
-            oldest.timestamp_us >= request.from_us && oldest.first_position > request.from_position
-        });
-        if begins_later { Ok(Err(error)) } else { Err(error) }
+        if self.begins_after_page(node, request) { Ok(Err(error)) } else { Err(error) }
     }
 
     /// Returns the position of one of `entries` that differs from the log's. `proven_entries` gains those that it reads.
