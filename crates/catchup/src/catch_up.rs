@@ -66,6 +66,8 @@ pub enum Output {
     /// The driver appends the record after all that the core has issued, syncs the journal, and then calls
     /// `CatchUp::finish_state_sync`.
     Checkpoint(Record),
+    /// The driver passes `Input::GenesisLoaded` to the core.
+    GenesisLoaded,
     /// The driver passes `Input::HistoryChecked` to the core.
     HistoryChecked,
     /// The driver passes `Input::ForkDetected` to the core. No download follows.
@@ -218,6 +220,9 @@ impl CatchUp {
                 self.backfill.run_step(&self.resources, &self.guard, &mut self.requests)
             }
         };
+        if self.state_sync.take_if(|state_sync| state_sync.install_genesis(&self.resources)).is_some() {
+            outputs.push(Output::GenesisLoaded);
+        }
         outputs.extend(self.requests.take_outputs());
         if is_runnable || self.resources.replica.chain.get_reader().get_fork_height().is_some() {
             now_us

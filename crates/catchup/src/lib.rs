@@ -23,7 +23,7 @@ mod statements;
 mod target;
 mod window;
 
-pub use catch_up::{CatchUp, CatchUpConfig, Output, Resources};
+pub use catch_up::{CatchUp, CatchUpConfig, Output, Resources, StateLoader};
 pub use coverage::{RangeAtRisk, Shortage, describe_ranges_at_risk, list_ranges_at_risk};
 pub use message::{SyncMessage, SyncReply, SyncRequest};
 pub use readiness::{HoldingsSurvey, MemberHealth, state_readiness};

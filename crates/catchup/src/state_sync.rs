@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_consensus::Input;
+use attestlog_ledger::Ledger;
 use attestlog_replica::restore_id_window_except;
 use attestlog_types::NodeIndex;
 use attestlog_types::record::Record;
@@ -63,6 +64,8 @@ impl Phase {
 pub(crate) struct StateSync {
     min_height: u64,
     phase: Phase,
+    /// The genesis has no certificate, so its reloaded state is installed without a checkpoint.
+    genesis_ledger: Option<Box<Ledger>>,
     failure_count: usize,
     /// False for one attempt after the common head has failed: while honest verifiers are unreachable, faulty ones
     /// can lower that head to a released state.
@@ -85,6 +88,7 @@ impl StateSync {
         Self {
             min_height,
             phase,
+            genesis_ledger: None,
             failure_count: 0,
             prefers_common_head: true,
             is_quorum_behind: false,
@@ -190,12 +194,19 @@ impl StateSync {
         let max_height = header.height + u64::from(self.is_quorum_behind);
         let is_sufficient = self.min_height <= max_height && chain.get_reader().get_final_header() == header;
         let Some(load_state) = resources.state_loader.as_ref().filter(|_| is_sufficient) else { return };
-        let Ok(Some(certificate)) = chain.get_reader().read_certificate(header.height) else { return };
+        let certificate = chain.get_reader().read_certificate(header.height).ok().flatten();
+        if certificate.is_none() && header.height > 0 {
+            return;
+        }
         // Two states must never coexist.
         self.phase = Phase::INITIAL;
         match load_state(resources) {
             Ok(ledger) => {
                 tracing::info!(height = header.height, "no peer offers a state; loaded the one on disk");
+                let Some(certificate) = certificate else {
+                    self.genesis_ledger = Some(Box::new(ledger));
+                    return;
+                };
                 let target = Target { header, certificate, candidates: Vec::new(), sources: BTreeSet::new() };
                 let mut window = WindowDownload::new(Box::new(target), Box::new(ledger), now_us);
                 window.restored_ranges.push(1..=header.height);
@@ -298,6 +309,11 @@ impl StateSync {
             }
         };
         Ok(())
+    }
+
+    /// Returns whether the state sync has ended with the reloaded state of the genesis.
+    pub fn install_genesis(&mut self, resources: &Resources) -> bool {
+        self.genesis_ledger.take().map(|ledger| *resources.replica.ledger.write() = Some(*ledger)).is_some()
     }
 
     /// Returns `None` if the state could not be installed, and another attempt follows.

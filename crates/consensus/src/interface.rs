@@ -41,6 +41,8 @@ pub enum Input {
         header: Header,
         certificate: Certificate,
     },
+    /// State sync has ended with the state of the genesis, which has no certificate.
+    GenesisLoaded,
     /// Its epochs extend those of the previous membership.
     MembershipChanged(Arc<Membership>),
     /// Answers `Action::CheckHistory`.

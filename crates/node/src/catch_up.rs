@@ -61,6 +61,7 @@ impl CatchUpThread {
             Output::Request { to, request } => {
                 send_frame(&self.network, [to], &PeerFrame::Sync(SyncMessage::Request(request)));
             }
+            Output::GenesisLoaded => shared.send_event(Event::Input(Input::GenesisLoaded)),
             Output::HistoryChecked => shared.send_event(Event::Input(Input::HistoryChecked)),
             Output::ForkDetected { height } => {
                 shared.send_event(Event::Input(Input::ForkDetected { height }))

@@ -54,6 +54,8 @@ pub struct Setup {
     pub max_sync_delay_us: u64,
     /// Delays each request of a background backfill, which stands for a log that takes hours to download.
     pub backfill_delay_us: u64,
+    /// Whether a state sync that finds no state falls back to the node's disk, as in a real node.
+    pub has_state_loader: bool,
     /// The mean time between two envelopes of the client.
     pub submission_interval_us: u64,
     /// Backends that run the production submitter, beside that client. They are spread over the sites.
@@ -102,6 +104,7 @@ impl Setup {
             max_execution_delay_us: MILLISECOND,
             max_sync_delay_us: 2 * MILLISECOND,
             backfill_delay_us: 0,
+            has_state_loader: false,
             submission_interval_us: 100 * MILLISECOND,
             submitter_count: 0,
             payment_interval_us: 50 * MILLISECOND,

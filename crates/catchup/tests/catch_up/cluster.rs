@@ -214,6 +214,7 @@ impl Cluster {
                 };
                 self.replies.push((to, request, reply));
             }
+            Output::GenesisLoaded => self.is_state_installed = true,
             Output::HistoryChecked => self.is_history_checked = true,
             Output::ForkDetected { height } => self.fork_height = Some(height),
             Output::Checkpoint(record) => {

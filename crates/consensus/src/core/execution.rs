@@ -213,18 +213,30 @@ impl Core {
         }
     }
 
+    pub(super) fn handle_genesis_loaded(&mut self) {
+        self.install_state(*self.context.membership.epochs.get_genesis().get_header());
+    }
+
     pub(super) fn handle_state_installed(&mut self, header: Header, certificate: Certificate) {
+        if self.install_state(header) {
+            self.accept_certificate(&certificate);
+        }
+    }
+
+    /// Returns false if another state sync follows instead.
+    fn install_state(&mut self, header: Header) -> bool {
         let final_height = self.protocol.tree.get_final_height();
         let reason = self.protocol.state_sync.take().unwrap_or(StateSyncReason::Behind);
         if header.height < final_height {
             // Continuing from here would make reads go backwards.
-            return self.start_state_sync(reason, final_height);
+            self.start_state_sync(reason, final_height);
+            return false;
         }
         self.protocol.executor.abandon_requests();
         self.protocol.tree.install_checkpoint(header);
         self.replay.reset_progress();
         self.replay.record_backlog_end(&self.protocol);
         self.protocol.last_finalized_us = self.context.clock.get_now_us();
-        self.accept_certificate(&certificate);
+        true
     }
 }

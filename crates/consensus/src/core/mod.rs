@@ -181,6 +181,7 @@ impl Core {
             Input::Executed(result) => self.handle_execution_result(result),
             Input::PendingOperations(count) => self.sequencer.set_pending_operations(count),
             Input::StateInstalled { header, certificate } => self.handle_state_installed(header, certificate),
+            Input::GenesisLoaded => self.handle_genesis_loaded(),
             Input::StateDamaged => {
                 self.start_state_sync(StateSyncReason::Diverged, self.protocol.tree.get_final_height())
             }

@@ -62,6 +62,7 @@ impl NodeRuntime {
                 Output::Request { to, request } => {
                     machine.send_frame(world, to, PeerFrame::Sync(SyncMessage::Request(request)));
                 }
+                Output::GenesisLoaded => self.handle_input(machine, world, Input::GenesisLoaded)?,
                 Output::HistoryChecked => self.handle_input(machine, world, Input::HistoryChecked)?,
                 Output::ForkDetected { height } => {
                     self.handle_input(machine, world, Input::ForkDetected { height })?

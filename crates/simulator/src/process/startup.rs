@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_catchup::{CatchUp, Resources, ServingQueue};
+use attestlog_catchup::{CatchUp, Resources, ServingQueue, StateLoader};
 use attestlog_consensus::Input;
 use attestlog_driver::{CatchUpEvent, Driver, DriverEvent, NodeSettings, StateProbe};
 use attestlog_ledger::LedgerConfig;
@@ -68,8 +68,19 @@ impl NodeRuntime {
             world.rng.random(),
         );
         let ledger_config = LedgerConfig { hash_seed: world.rng.random(), ..LedgerConfig::default() };
+        let state_loader: StateLoader =
+            Box::new(|Resources { replica, ledger_config, snapshots, .. }| {
+                let read_accounts = || Ok(generate_accounts(replica.genesis.account_count));
+                recover_ledger(
+                    &replica.genesis,
+                    ledger_config,
+                    replica.chain.get_reader(),
+                    snapshots,
+                    read_accounts,
+                )
+            });
         let resources = Resources {
-            state_loader: None,
+            state_loader: world.setup.has_state_loader.then_some(state_loader),
             replica: replica.clone(),
             snapshots: store.snapshots.clone(),
             maintenance: store.maintenance.clone(),

@@ -215,6 +215,18 @@ fn node_with_damaged_memory_serves_nothing_wrong_and_repairs_itself() {
     }
 }
 
+#[test]
+fn only_sequencer_repairs_memory_that_is_damaged_before_the_first_block() {
+    const SEQUENCER: NodeIndex = 4;
+    for seed in 0..3 {
+        let mut simulation =
+            Simulation::new(Setup { has_state_loader: true, ..Setup::new(seed, &[1; 4], 1) });
+        simulation.run_until(SECOND, "the start", |it| it.get_status(SEQUENCER).is_some()).unwrap();
+        assert!(simulation.corrupt_account(SEQUENCER, 3) && simulation.get_published_height() == 0);
+        simulation.wait_for_new_receipt(30 * SECOND).unwrap();
+    }
+}
+
 /// Found by random seeds: the sequencer declined every term, and only finality could start its repair.
 #[test]
 fn only_sequencer_finalizes_a_locked_block_on_which_it_diverges() {
