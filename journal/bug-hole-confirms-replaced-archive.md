@@ -9,6 +9,6 @@ that archive, and the gateway answered `committed` for a replaced payment.
 
 **Fix.** Both check the block's time against [the recoveries](bug-long-outage-hides-history.md). Such an archive is reported as that of another log.
 
-**Cost.** A lying verifier can make a node whose archive has a hole suspend its pruning, with a `maintenance` problem.
+**Cost.** A lying member can make a node whose archive has a hole suspend its pruning, with a `maintenance` problem.
 
 **Tests.** The case `hole_confirms_replaced_archive`, and `accepted_loss_anchors_no_block_whose_time_a_recovery_has_replaced`.

@@ -9,6 +9,6 @@ which suspends archiving for good.
 
 **Fix.** A node archives only once the cluster has extended its log, and prunes nothing after a fork.
 
-**Cost.** An archiving node frees no space while the log stands still after its start.
+**Cost.** An archiving node frees no space while the log stands still after its start. That at first blocked a state sync on a nearly full disk for good, so a full disk ends the delay.
 
 **Test.** `log_that_is_not_extended_or_has_a_fork_stays_out_of_the_archive`.

@@ -60,7 +60,7 @@ impl StorageError {
         matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::NotFound)
     }
 
-    pub(crate) fn is_disk_full(&self) -> bool {
+    pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::StorageFull)
     }
 

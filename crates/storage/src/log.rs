@@ -13,7 +13,7 @@ use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use self::replaced_times::ReplacedTimes;
+pub(crate) use self::replaced_times::ReplacedTimes;
 pub(crate) use self::unconfirmed::{UnconfirmedBlock, UnconfirmedList};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use attestlog_storage::StorageError;
-use attestlog_types::holdings::{Holdings, has_overlap};
+use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings, has_overlap};
 use attestlog_types::{Committee, Hash, Header, NodeIndex};
 
 use super::Resources;
@@ -164,12 +164,12 @@ impl BlockConfirmer {
         };
         let (own, committee) = (reader.read_holdings(), membership.epochs.get_latest());
         let is_accepted = |height| has_overlap(&own.accepted_losses, &(height..=height));
-        let mut times_us = iter_stated_times(committee, guard).chain(own.replaced_times_us.iter().cloned());
+        let mut times_us = iter_stated_times(guard).chain(own.replaced_times_us.iter().cloned());
         if times_us.any(|times_us| times_us.contains(&header.timestamp_us)) {
             return match is_accepted(poll.height) {
                 true => Ok(()),
                 false => Err(StorageError::InvalidArgument(format!(
-                    "the verifiers state that a recovery has replaced the stored block at height {}, so the blocks up to \
+                    "a peer states that a recovery has replaced the stored block at height {}, so the blocks up to \
                      it stay hidden; move the data directory aside, and start the node with an empty one",
                     poll.height
                 ))),
@@ -183,27 +183,25 @@ impl BlockConfirmer {
         // A holder of the child gives the backfill a proof.
         let is_ruled_out = has_quorum(|stated| stated.lifetime_ms.is_some())
             && guard.list_holders(&(child_height..=child_height)).is_empty()
-            && membership.epochs.check_certifying_keys(&header).is_ok();
+            && membership.epochs.check_certifying_keys(&header).is_ok()
+            // Release 0.2.0 recorded no recovery, and can run no such epoch.
+            && (membership.epochs.find_committee(header.epoch))
+                .is_ok_and(|it| it.get_config().protocol_version >= HOLDINGS_VERSION);
         let is_confirmed = (is_ruled_out || (is_accepted(child_height) && has_quorum(|_| true)))
             && poll.answers.values().flatten().all(|hash| *hash == poll.hash);
         if is_confirmed { resources.maintenance.apply_certified_hash(poll.height, poll.hash) } else { Ok(()) }
     }
 }
 
-/// One verifier suffices, because a single recovered one can complete a quorum. A false statement only keeps blocks
-/// hidden that no hash confirms.
-fn iter_stated_times(
-    committee: &Committee,
-    guard: &HistoryGuard,
-) -> impl Iterator<Item = RangeInclusive<u64>> {
-    let verifiers = guard.iter_holdings().filter(|(peer, _)| committee.is_verifier(*peer));
-    verifiers.flat_map(|(_, stated)| stated.replaced_times_us.iter().cloned())
+/// Any one member suffices: a single recovered verifier can complete a quorum, and only an observer may have kept its disk
+/// since an earlier recovery. A false statement only keeps blocks hidden that no hash confirms.
+fn iter_stated_times(guard: &HistoryGuard) -> impl Iterator<Item = RangeInclusive<u64>> {
+    guard.iter_holdings().flat_map(|(_, stated)| stated.replaced_times_us.iter().cloned())
 }
 
 /// Makes the knowledge of a recovery outlast wipes and changes of the members. A future time would let a faulty
-/// verifier affect the blocks that follow its removal.
+/// member affect the blocks that follow its removal.
 fn adopt_replaced_times(resources: &Resources, guard: &HistoryGuard) -> Result<(), StorageError> {
-    let (head, membership) = (resources.replica.chain.get_head(), resources.replica.get_membership());
-    let stated = iter_stated_times(membership.epochs.get_latest(), guard);
+    let (head, stated) = (resources.replica.chain.get_head(), iter_stated_times(guard));
     resources.maintenance.add_replaced_times(stated.filter(|times_us| *times_us.end() <= head.timestamp_us))
 }

@@ -49,10 +49,19 @@ impl Cluster {
     /// Verifier 0 has the first `shared_count` blocks, and lacks the `missed_count` after them. The id window
     /// spans 20 blocks.
     pub fn new(shared_count: usize, missed_count: usize) -> Self {
+        Self::with_protocol_version(shared_count, missed_count, None)
+    }
+
+    pub fn with_protocol_version(
+        shared_count: usize,
+        missed_count: usize,
+        protocol_version: Option<u16>,
+    ) -> Self {
         let account_count = (CHUNK_COUNT - 1) * CHUNK_ACCOUNTS as u64 + 100;
         let keys = TestCluster::with_changes(&[1; 4], 1, account_count, |genesis| {
             (genesis.id_window_before_ms, genesis.id_window_after_ms, genesis.max_clock_skew_ms) =
                 (500, 1_500, 100);
+            genesis.protocol_version = protocol_version;
         });
         let start_node = |index: NodeIndex| Node::start(&keys, index, MemoryFileSystem::new(index.into()));
         let nodes: Vec<_> = keys.committee.get_nodes().map(start_node).collect();

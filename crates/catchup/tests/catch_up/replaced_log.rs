@@ -184,13 +184,22 @@ fn create_pruned_filter(cluster: &Cluster, last_height: u64) -> ReplyFilter {
 
 #[test]
 fn old_blocks_that_all_peers_have_pruned_are_confirmed_if_no_recovery_followed_them() {
-    let mut cluster = Cluster::new(8, 100);
+    let mut cluster = Cluster::with_protocol_version(8, 100, Some(3));
     let earlier_us = cluster.blocks[2].0.get_header().timestamp_us;
     cluster.nodes[1].store.maintenance.add_replaced_times([earlier_us + 1..=earlier_us + 9]).unwrap();
     cluster.filter = create_pruned_filter(&cluster, 50);
     cluster.sync_state();
     cluster.run_until(|cluster| cluster.nodes[0].store.reader.read_block(1).is_ok());
     assert_eq!(cluster.look_up_id(cluster.get_first_operation(6).id).unwrap().receipts.len(), 1);
+}
+
+#[test]
+fn blocks_that_an_earlier_release_could_have_replaced_are_not_confirmed_by_themselves() {
+    let (mut cluster, id) = create_forked_cluster(100);
+    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.sync_state();
+    cluster.run_for(10 * SECOND_US);
+    assert_hides_old_blocks(&cluster, id);
 }
 
 #[test]

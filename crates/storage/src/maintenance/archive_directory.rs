@@ -261,8 +261,10 @@ impl ArchiveDirectory {
                     path: self.directory.path.clone(),
                     height: run.last_height,
                 });
-            } else if confirmed.last().is_none_or(|higher| higher.first_height > self.sealed_height) {
-                // No hash crosses a hole. Below the manifest's height, pruning has accepted it as part of one log.
+            } else if run.last_height > context.reader.get_pruned_height()
+                && confirmed.last().is_none_or(|higher| higher.first_height > self.sealed_height)
+            {
+                // No hash crosses a hole. Below the manifest's height or its own, pruning has accepted it as part of one log.
                 continue;
             }
             confirmed.push(run);

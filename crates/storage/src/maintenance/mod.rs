@@ -235,6 +235,11 @@ impl Maintenance {
         self.tasks.lock().pruner.min_final_height = self.reader.get_final_height() + 1;
     }
 
+    /// Ends [`Self::delay_archiving`], because the log cannot grow without the space.
+    pub fn resume_archiving(&self) {
+        self.tasks.lock().pruner.min_final_height = 0;
+    }
+
     /// Prunes every expired segment now, without pacing.
     pub(crate) fn prune_all(&self) -> Result<()> {
         let tasks = &mut *self.tasks.lock();

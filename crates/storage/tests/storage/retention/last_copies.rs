@@ -175,6 +175,31 @@ fn log_that_is_not_extended_or_has_a_fork_stays_out_of_the_archive() {
 }
 
 #[test]
+fn repeated_recovery_releases_the_times_of_the_blocks_that_it_keeps() {
+    // The second block precedes the first recovery, follows it within the skew, or follows it later.
+    for (kept_us, expected) in
+        [(500, vec![501..=3010]), (1005, vec![101..=3010]), (2000, vec![101..=1010, 2001..=3010])]
+    {
+        let store = Disk::new_sealed(1).open_store().unwrap();
+        store.maintenance.record_recovery(100, 1000, 10).unwrap();
+        store.maintenance.record_recovery(kept_us, 3000, 10).unwrap();
+        assert_eq!(store.reader.read_holdings().replaced_times_us, expected);
+    }
+}
+
+#[test]
+fn archive_stays_stated_after_its_last_block_below_a_gap_is_pruned() {
+    let disk = create_pruning_disk(Some("/archive"));
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&[create_checkpoint(300)]).unwrap();
+    grow_log(&mut store, 301..=400).unwrap();
+    write_snapshot(&store, 400).unwrap();
+    run_maintenance(&store, 3_000).unwrap();
+    assert!(store.reader.read_block(200).is_err());
+    assert_eq!(store.reader.read_holdings().archived_ranges[0], 1..=200);
+}
+
+#[test]
 fn backup_keeps_the_replaced_times() {
     let disk = Disk::new_sealed(20);
     disk.open_store()
