@@ -1,6 +1,6 @@
 # A short overload stops the log on a slow network
 
-**Found by** the simulator (K45), and on real processes by the independent test under stress at cf09303.
+**Partly fixed.** **Found by** the simulator (K45), and on real processes by the independent test under stress at cf09303.
 
 **How it showed.** On links of 20 Mbit/s, no payment committed 15 s after an overload of 3 s.
 
@@ -15,4 +15,7 @@
 
 In the simulator, the burst of 180,000 transfers was not final after 20 s with the backoffs and the pacing alone. The shorter pipeline made that 18 s, and counting the proposal 14 s.
 
-**Tests.** `log_resumes_after_a_burst_on_a_slow_network` and `tests/cases/stress/k45_repeated_block_replies_stop_slow_network.py`.
+**What remains.** On real processes the log now advances throughout, and one probe finalized the whole burst in 18 s. The case allows about 20 s, and in two runs on a busy machine 8 and 31 of 49 later payments
+were still late. The sequencers sent about 210 MB for 8 MB of transfers. Not separated: direct broadcast of small blocks, repairs of shards that are timed at 40 MB/s, and streams that each new leader gets again.
+
+**Tests.** `log_resumes_after_a_burst_on_a_slow_network`. `tests/cases/stress/k45_repeated_block_replies_stop_slow_network.py` is still expected to fail.

@@ -2,7 +2,7 @@
 
 use attestlog_network::DisseminationMethod;
 use attestlog_simulator::{
-    CostModel, MILLISECOND, SECOND, Setup, Simulation, Traffic, Uplink, create_overload_setup,
+    CostModel, MILLISECOND, Payment, SECOND, Setup, Simulation, Traffic, Uplink, create_overload_setup,
 };
 use attestlog_types::testing::GENESIS_TIMESTAMP_US;
 use attestlog_types::{NodeIndex, Operation, TransferId};
@@ -68,4 +68,22 @@ fn log_advances_although_every_sync_outlasts_the_longest_progress_timeout() {
         let height = simulation.get_published_height();
         simulation.run_until(300 * SECOND, "another block", |it| it.get_published_height() > height).unwrap();
     }
+}
+
+/// An envelope needs over 1 s to reach a block, and ids expire before the submitters' timeout.
+#[test]
+fn submitters_keep_getting_receipts_while_their_backlog_outlasts_the_id_window() {
+    let mut setup = Setup {
+        traffic: Some(Traffic { transfers_per_second: 8_000, max_envelope_operations: 2048 }),
+        submitter_count: 3,
+        id_window_after_ms: 8_000,
+        max_sync_delay_us: 250 * MILLISECOND,
+        ..Setup::new(1, &[1; 4], 4)
+    };
+    setup.core.max_block_operations = 64;
+    let mut simulation = Simulation::new(setup);
+    simulation.run_for(40 * SECOND).unwrap();
+    let is_counted = |it: &&Payment| it.submitter > 0 && it.receipt_us > Some(10 * SECOND);
+    let receipt_count = simulation.get_payments().iter().filter(is_counted).count();
+    assert!(receipt_count >= 3_000, "{receipt_count} receipts in 30 s");
 }
