@@ -12,7 +12,7 @@ from pathlib import Path
 from case_support import IS_CONTROL, run_case
 from connectors_support import run_command, start_cluster, submit_transfer
 
-DURATION_S = 15
+DURATION_S = 90
 MAX_MISMATCH_COUNT = 3
 
 

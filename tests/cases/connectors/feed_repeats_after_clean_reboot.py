@@ -16,7 +16,7 @@ MOUNT_SCRIPT = 'mount --bind boot_id /proc/sys/kernel/random/boot_id && exec "$@
 NEW_BOOT_PREFIX = ["unshare", "--mount", "--propagation=private", "sh", "-c", MOUNT_SCRIPT, "sh"]
 
 
-def find_faults():
+def run_scenario(rotation_command):
     with start_cluster():
         with (
             start_command("bench", "--rate=500", "--duration=20s", stdout=subprocess.DEVNULL),
@@ -27,11 +27,16 @@ def find_faults():
             if feed.wait(30) != 0:
                 raise RuntimeError(f"the feed exited with status {feed.returncode} after SIGTERM")
         rotated_positions = read_positions("feed.jsonl")
-        Path("feed.jsonl").unlink()
+        subprocess.run([rotation_command, "feed.jsonl"], check=True)
         Path("boot_id").write_text(f"{uuid.uuid4()}\n")
         run_command("feed", "--output=feed.jsonl", "--once", prefix=[] if IS_CONTROL else NEW_BOOT_PREFIX)
         repeated_count = len(set(rotated_positions) & set(read_positions("feed.jsonl")))
     return [f"{repeated_count} of {len(rotated_positions)} entries were delivered twice"] if repeated_count else []
+
+
+def find_faults():
+    # The feed can read a gzipped file, so only a removal makes it rely on its cursor.
+    return [f"{command}: {fault}" for command in ["gzip", "rm"] for fault in run_scenario(command)]
 
 
 if __name__ == "__main__":

@@ -8,7 +8,6 @@ from case_support import poll_until, run_case, wait_until
 from operator_support import start_cluster
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS
 
-NEEDS_IDLE_CORES = True
 RETURNING_NODE = "verifier-4"
 
 

@@ -12,7 +12,6 @@ from absent_node_support import STAKES, check_restart_without_node, restore_arou
 from case_support import IS_CONTROL, run_case
 from operator_support import start_cluster
 
-NEEDS_IDLE_CORES = True
 RETURNING_NODE = os.environ.get("RETURNING_NODE", "verifier-4")
 
 
