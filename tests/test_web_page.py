@@ -214,7 +214,7 @@ def test_reload_on_a_healthy_cluster_never_shows_a_failed_node(cluster, page):
     page.reload()
     expect(page.locator("#rate-plot .line")).to_have_count(1)
     expect(page.locator("td").first).to_be_visible()
-    assert set(page.evaluate("[...states]")) <= {"ready", "voting"}
+    assert set(page.evaluate("[...states]")) == {"ready", "voting"}
 
 
 def test_slow_lookup_does_not_replace_a_later_one(cluster, page):
