@@ -224,6 +224,8 @@ fn copy_files(
     summary.has_state = executable_heights.contains(&final_height);
     if !summary.has_state
         && completeness == Completeness::Executable
+        // Without its snapshot, the log would end at its oldest gap, however long ago that loss was.
+        && (snapshot_header.is_some() || source_snapshots.list_heights()?.is_empty())
         && let Some(height) = truncate_copy(source, &segments, executable_heights)?
     {
         write_manifest()?;

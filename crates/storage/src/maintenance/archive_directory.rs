@@ -201,7 +201,7 @@ impl ArchiveDirectory {
         Ok(())
     }
 
-    /// Records a durable copy of a segment of the log, and stores the epoch proofs up to it.
+    /// Records a durable copy of a segment of the log, and stores the epoch proofs up to it and the replaced times.
     pub fn add_segment(&mut self, context: &Context, added: HeldRange) -> Result<()> {
         self.failures.remove(&added.get_heights().into_inner());
         let contains = |outer: &HeldRange, inner: &HeldRange| {
@@ -223,6 +223,8 @@ impl ArchiveDirectory {
                 epochs.get_proofs(0).partition_point(|it| it.boundary.height <= added.last_height);
             epochs.truncate_epochs(proof_count as u64);
             replace_proofs(&self.directory, &epochs)?;
+            let replaced_times = context.log.state.read().replaced_times.clone();
+            replaced_times.write_file(&self.segments.directory, self.segments.cluster_id)?;
         }
         Ok(())
     }

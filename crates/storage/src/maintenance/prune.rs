@@ -27,6 +27,7 @@ pub(super) struct Pruner {
     pub archive: Option<ArchiveDirectory>,
     /// See [`super::Maintenance::delay_archiving`].
     pub min_final_height: u64,
+    has_run: bool,
     copy: Option<(Segment, SectionCursor)>,
     /// Heights that the backfill could not get from any peer, with the log's time at the first failure.
     unavailable_heights: BTreeMap<u64, u64>,
@@ -45,12 +46,6 @@ impl Pruner {
             context.manifest.pruned_height = complete_height;
             context.log.state.write().pruned_height = complete_height;
         }
-        // The backfill refills what the archive has lost.
-        if let Some(lost) = archive.as_ref().and_then(|it| it.list_lost_heights(context).first().cloned()) {
-            context.manifest.pruned_height = context.manifest.pruned_height.min(lost.start() - 1);
-            let mut state = context.log.state.write();
-            state.pruned_height = state.pruned_height.min(context.manifest.pruned_height);
-        }
         Ok(Self { archive, ..Self::default() })
     }
 
@@ -58,8 +53,22 @@ impl Pruner {
         self.unavailable_heights.entry(height).or_insert(context.reader.get_final_header().timestamp_us);
     }
 
+    /// Makes the backfill fetch what the archive has lost. It follows `new`, when the accepted losses are not loaded yet.
+    fn plan_refill(&self, context: &mut Context) {
+        if let Some(lost) =
+            self.archive.as_ref().and_then(|it| it.list_lost_heights(context).first().cloned())
+        {
+            context.manifest.pruned_height = context.manifest.pruned_height.min(lost.start() - 1);
+            let mut state = context.log.state.write();
+            state.pruned_height = state.pruned_height.min(context.manifest.pruned_height);
+        }
+    }
+
     /// Copies one section or removes one segment, and returns the delay until the next step.
     pub fn run_step(&mut self, context: &mut Context) -> Result<Duration> {
+        if !std::mem::replace(&mut self.has_run, true) {
+            self.plan_refill(context);
+        }
         let discarded_height = context.log.state.write().policy.discarded_height.take();
         if let Some(pruned_height) =
             discarded_height.filter(|height| *height > context.manifest.pruned_height)

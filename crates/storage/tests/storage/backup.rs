@@ -291,3 +291,16 @@ fn backup_may_lack_exactly_the_accepted_losses_if_it_has_a_state() {
     assert_incomplete(back_up(1..=40), "heights 41 to 49");
     assert_eq!(back_up(1..=49).unwrap().missing_ranges, [1..=49]);
 }
+
+#[test]
+fn restore_with_a_damaged_snapshot_does_not_end_at_an_old_gap() {
+    let disk = Disk::new_sealed(20);
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&[create_checkpoint(100)]).unwrap();
+    grow_log(&mut store, 101..=200).unwrap();
+    write_snapshot(&store, 200).unwrap();
+    drop(store);
+    disk.file_system.flip_bit(&disk.list_files(".snapshot")[0], 9).unwrap();
+    let summary = copy_with(&disk, DATA_DIRECTORY, "/restored", Completeness::Executable).unwrap();
+    assert_eq!((summary.final_height, summary.has_state), (200, false));
+}

@@ -113,7 +113,13 @@ fn archive_file_that_is_lost_before_its_first_listing_is_reported() {
     }
     disk.file_system.remove_file(&list_archived_files(&disk)[0]).unwrap();
     drop(store);
-    assert_eq!(*disk.open_store().unwrap().reader.list_missing_ranges()[0].start(), 1);
+    for is_accepted in [true, false] {
+        let store = disk.copy().open_store().unwrap();
+        let pruned_height = store.reader.get_pruned_height();
+        store.reader.set_accepted_losses(Vec::from_iter(is_accepted.then_some(1..=pruned_height)));
+        run_maintenance(&store, 1).unwrap();
+        assert_eq!(store.reader.list_missing_ranges().is_empty(), is_accepted);
+    }
 }
 
 #[test]
@@ -197,6 +203,16 @@ fn archive_stays_stated_after_its_last_block_below_a_gap_is_pruned() {
     run_maintenance(&store, 3_000).unwrap();
     assert!(store.reader.read_block(200).is_err());
     assert_eq!(store.reader.read_holdings().archived_ranges[0], 1..=200);
+}
+
+#[test]
+fn archive_keeps_the_replaced_times() {
+    let disk = create_pruning_disk(Some("/archive"));
+    let store = disk.open_store().unwrap();
+    store.maintenance.add_replaced_times([5..=9]).unwrap();
+    write_snapshot(&store, 150).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    assert_eq!(disk.open_archive("/archive").unwrap().read_holdings().replaced_times_us, [5..=9]);
 }
 
 #[test]
