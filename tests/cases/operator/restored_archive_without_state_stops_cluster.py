@@ -56,10 +56,10 @@ def find_faults():
         if not IS_CONTROL:
             # The blocks from before the archive had no other copy.
             cluster.run_command("accept-loss", "--force", f"--heights=1-{backup['first_height'] - 1}")
-        if poll_until(lambda: cluster.is_ready("gateway"), 60):
+        if poll_until(lambda: cluster.is_ready("gateway"), 30):
             return [] if cluster.get_transfer_status(payment["id"]) == "committed" else ["an archived payment is lost"]
         print({name: cluster.get_status(name).get("problem") for name in ["verifier-0", OBSERVER]})
-        return ["60 s after `recover` every node still waits for a state that no node offers"]
+        return ["30 s after `recover` every node still waits for a state that no node offers"]
 
 
 if __name__ == "__main__":
