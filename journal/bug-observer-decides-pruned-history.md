@@ -9,7 +9,7 @@
 **Fix.** Entries without a receipt by id are proven by position. Every observer is asked, and must return a page, prove itself faulty, or lack the period.
 A page with a successor must end after one of its proven entries. A page whose check failed for a passing reason was also dropped, and now fails the read.
 
-A tester then found that the page of a verifier with a longer retention was discarded. It is now merged if it arrives within 1 s.
+A tester then found that the page of a verifier with a longer retention was discarded. It is now merged if it arrives within a fifth of the timeout.
 
 **Cost.** While an observer that may hold the period is down, a gateway answers 503 for that period and names it. Before, it answered from the others.
 Accepting two equal pages instead would still be wrong with two faulty observers, and would not help a cluster with two. A scan of the blocks would prove completeness, but reads months of them for one page.

@@ -13,6 +13,8 @@ from harness.formats import HEADER
 from harness.processes import flip_bit
 from harness.workload import create_transfers
 
+FRESHNESS_PROOF_TAG = 27
+
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
@@ -84,7 +86,9 @@ def test_audit_names_the_height_of_any_changed_byte_of_a_block(cluster, block):
 
 def test_audit_names_the_height_of_a_changed_certificate(cluster, block):
     def alter_last_signature(reply):
-        reply[-10] ^= 1
+        # The proof of freshness comes first, and has no certificate. The answer's tag follows Ok and a height.
+        if reply[9] != FRESHNESS_PROOF_TAG:
+            reply[-10] ^= 1
         return reply
 
     with serve_altered_replies(cluster, alter_last_signature) as url:

@@ -9,7 +9,7 @@ from case_support import IS_CONTROL, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 
-def find_faults():
+def find_faults(restarts_gateway=False):
     with create_cluster(observer_count=2, options=SHORT_WINDOW_OPTIONS) as cluster:
         for name in cluster.nodes:
             cluster.write_settings(name, PRUNING_SETTINGS)
@@ -22,6 +22,10 @@ def find_faults():
         time.sleep(6)
         if not IS_CONTROL:
             cluster.stop_process("observer-1")
+        if restarts_gateway:
+            cluster.stop_process("gateway")
+            cluster.start_process("gateway")
+            cluster.wait_until_ready(["gateway"])
         statuses = []
         for _ in range(3):
             status_code, body = cluster.send_request("gateway", "/v1/transfers", {"transfers": [payment["request"]]})

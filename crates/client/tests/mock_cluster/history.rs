@@ -145,8 +145,10 @@ async fn history_of_a_pruned_period_holds_captures_and_voids() {
 async fn history_of_a_pruned_period_does_not_wait_for_a_silent_verifier() {
     let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
     cluster.set_query_handler([MINORITY[0]], |_, _, _| None);
-    let (reader, expected) = (cluster.create_reader(), cluster.lock_chain().list_entries());
-    assert_eq!(tokio::time::timeout(LONG_TIMEOUT / 2, read_whole_history(&reader)).await, Ok(expected));
+    let (timeout, expected) = (Duration::from_secs(20), cluster.lock_chain().list_entries());
+    let reader = cluster.create_reader().with_timeout(timeout);
+    let page = tokio::time::timeout(timeout, reader.read_account_history(2, 0..u64::MAX, 0, 10)).await;
+    assert_eq!(page.unwrap().unwrap().entries, expected);
 }
 
 #[tokio::test]
@@ -154,8 +156,5 @@ async fn observers_cannot_omit_an_entry_that_one_verifier_still_holds() {
     let cluster =
         start_cluster(TAMPERS[0], vec![OBSERVER, OBSERVER + 1], [&MINORITY[1..], &MAJORITY].concat());
     let expected = cluster.lock_chain().list_entries();
-    // The verifier gets only a second, which a busy machine may exceed.
-    let wait_for_whole_history =
-        async { while read_whole_history(&cluster.create_reader()).await != expected {} };
-    tokio::time::timeout(LONG_TIMEOUT, wait_for_whole_history).await.unwrap();
+    assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);
 }

@@ -1,7 +1,6 @@
 //! Reads of a history that only observers hold. They have no stake, so the pages of all of them are merged.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use attestlog_types::NodeIndex;
 use attestlog_types::wire::{Answer, LoggedEntry, QueryReply};
@@ -13,7 +12,8 @@ use crate::reader::failover::Verdict;
 use crate::reader::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError};
 
-const VERIFIER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A verifier's page gets this fraction of the reader's timeout.
+const VERIFIER_TIMEOUT_DIVISOR: u32 = 5;
 const MAX_CONCURRENT_PROOFS: usize = 32;
 
 impl Reader {
@@ -59,7 +59,7 @@ impl Reader {
     /// Less than a third of the stake may have a longer retention. Such pages only add entries, so none is required.
     async fn collect_verifier_pages(&self, request: &PageRequest) -> Vec<HistoryPage> {
         let (reader, committee) =
-            (&self.with_timeout(self.timeout.min(VERIFIER_TIMEOUT)), self.get_committee());
+            (&self.with_timeout(self.timeout / VERIFIER_TIMEOUT_DIVISOR), self.get_committee());
         let verifiers = committee
             .get_verifiers()
             .filter(|node| !self.is_pinned() && !self.begins_after_page(*node, request));
