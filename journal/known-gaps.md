@@ -4,106 +4,76 @@ Every known fault and unmet target. [docs/performance.md](../docs/performance.md
 
 ## Open bugs
 
-`AREA/NAME` is a script in `tests/cases`. Those of `stress`, `replay_collapse_on_slow_link` and `binary_query_starves_other_tokens` need idle cores, and CI skips them.
+`AREA/NAME` is a script in `tests/cases`. Those that set `NEEDS_IDLE_CORES`, as all of `stress` do, are skipped in CI.
 Each test is marked as expected to fail.
 
-### Lost or replaced data
+### Lost or replaced data, and double payments
 
 | Trigger and effect | Test |
 | --- | --- |
-| A signed block is replaced if its sequencer and all its signers die. No client had a receipt. | `core/k50_signed_block_replaced` |
+| An import of release 0.1.0 pays again if its journal and results are lost and every node has pruned that release's blocks. | `connectors/pruned_released_import_pays_again` |
+| A node that falsely states an archive lets the last nodes with the whole log leave. | `crates/catchup/src/readiness.rs` |
+| A signed block is replaced if its sequencer and all its signers are dead, paused or cut off during the handover. No client had a receipt. | `core/k50_signed_block_replaced` |
 | A faulty sequencer can replace a signed block that has no lock. No client had a receipt. | `crates/consensus/tests/scenarios/carry_over.rs` |
+| A Python signal handler that raises just after `next(follower)` drops that entry. Resume from the stored cursor. | `clients/signal_after_next_skips_entry` |
 
-### Wrong answers and leaks
+### Wrong answers
 
 | Trigger and effect | Test |
 | --- | --- |
-| A node that was down for longer than its peers' retention hides its older blocks, so their ids are `unknown`. Do not empty it. | `operator/long_outage_hides_only_full_history` |
-| A relayed envelope with a future id can commit up to 10 s after its token's revocation. | `guards/revoked_token_future_envelope_pays` |
+| After the log has stopped, a lying sequencer can date a payment with an old id up to 65 s early, across a cut-off. | `crates/simulator/tests/simulator/clocks.rs` |
+| A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
+| Liars and verifiers that rebooted during a clock step, if they are a quorum, can step the cluster's time again. | `crates/clock/tests/cluster.rs` |
+| An id that expires on its way leaves its linked neighbors `linked_failed` in the log. The request's own answer is right. | `clients/id_expires_before_its_block` |
 | A transfer without a key, within 500 ms after the gateway loses a permission, stays rejected. | `guards/permission_loss_rejects_unkeyed_id` |
-| One faulty node can make a gateway relay an old balance to a package's default read. | `clients/gateway_relays_stale_balance_of_one_node` |
-| One lying server can answer a package's default read with an old balance. | `clients/k18_stale_default_read` |
-| A node that a command reaches with `--url` can spend with that command's token. | `guards/k26_node_reuses_bearer_token` |
-| In a pruned period, one faulty observer can add entries to an account's history, or hide them while the honest one is slow. | `leads/k11_observer_invents_history_entry`, `leads/k12_paused_observer_hides_history` |
-| If a gateway withholds epoch proofs, `renew_receipt` returns the receipt unrenewed. | `clients/k31_receipt_returned_unrenewed` |
-| A gateway's empty log page can state a height that already has the entry. | `record/empty_log_page_states_later_height` |
-| After `close()`, a Python client's read can fall below its own receipt. | `clients/python_close_loses_verified_height` |
-| A gateway with a wrong clock can report it as the cluster's time, which stops its clients' payments. | `clients/gateway_reports_own_clock_as_cluster_time` |
-| A verifier whose disk hangs reports `ready` and `voting`. | `core/hung_disk_verifier_reports_voting`, `storage/stalled_journal_reports_voting`, `stress/verifier_ready_while_disk_hangs` |
-| A gateway can stay ready while none of its payments commits. | `stress/gateway_ready_while_nothing_pays` |
-| Long polls of a revoked token are still answered. | `guards/revoked_token_long_polls` |
-| A relayed envelope can open an account in any currency. | `guards/k33_unchecked_currency` |
 
 ### Hangs and delays
 
 | Trigger and effect | Test |
 | --- | --- |
-| After a restore, a node that returns on its earlier disk can stop the cluster for good. Move that disk aside first. | `operator/replaced_certificate_stops_cluster`, `operator/resumed_node_stops_restored_cluster`, `operator/pruned_cluster_adopts_replaced_certificate` |
-| One start on an empty mount point makes a verifier's intact disk amnesiac. | `operator/late_mount_makes_intact_disk_amnesiac` |
-| A joining node can exit when a second proposal changes its id. A restart repairs it. | `operator/joining_node_exits_after_new_proposal` |
-| With a block interval of 200 ms, three lying sequencers delay a payment by over 5 s. | `crates/simulator/tests/simulator/attacks.rs` |
-| One token's large requests starve another token's payments at the same gateway. | `stress/small_token_starves_behind_bulk_token` |
-| On slow links, repeated reports or block replies stop the log after an overload. | `stress/reports_saturate_sequencer_links`, `stress/k45_repeated_block_replies_stop_slow_network` |
-| The rate collapses when the disks slow down after the start. | `stress/window_collapses_after_disks_slow_down` |
+| After a restore, a node that returns on its earlier disk stops the cluster if it runs 0.2.0 or lies. Move such disks aside first. | `operator/released_node_stops_restored_cluster` |
+| On slow links, an overload delays payments beyond 5 s. | `stress/k45_repeated_block_replies_stop_slow_network` |
 | In a long overload, every id of one submitter can expire. | `stress/k46_every_id_of_a_submitter_expires` |
-| Valid ids that are ahead of the time can delay payments beyond 5 s. | `stress/ids_ahead_of_time_hide_starvation` |
 | Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
-| After half of the stake reboots with split clocks, blocks wait for the difference. | `stress/k43_split_anchors_delay_blocks` |
-| After a power loss with slow clocks and a lagging verifier, current ids stay `pending` although the clocks are corrected. | `record/lagging_verifier_anchors_cold_start` |
-| A verifier on a slow link does not catch up. | `core/replay_collapse_on_slow_link` |
-| After a long partition, a state sync ignores honest peers for a long time. | `storage/k39_state_sync_waits_after_outage` |
-| After `recover` of only as many verifiers as a quorum needs, the log resumes slowly. | `core/recover_skips_views_slowly` |
-| Each failed start leaks a journal file of 16 MiB. | `storage/failed_starts_fill_the_disk` |
-| A node whose log filled its disk cannot start to prune. | `storage/full_disk_prevents_start_with_retention` |
-| A retry of old ids waits for each silent verifier, and can stay `pending`. | `record/silent_verifier_stalls_old_retries`, `stress/retry_waits_for_each_paused_verifier` |
-| One token's retries of pruned ids leave another token's payment `pending`. | `record/pruned_retries_delay_other_payments` |
-| Without a quorum, a retry of old ids outlasts its 10 s. | `record/old_retry_without_quorum_hangs` |
-| After a verifier's key changes, a package's lookup of many earlier payments stays `PENDING`. | `clients/lookup_after_rekey_stays_pending` |
-| One call that has a future id, or is refused, delays or fails its client's other calls. | `clients/shared_envelope_future_id_blocks_payments`, `clients/shared_request_503_blocks_payments`, `clients/refused_call_promotes_dead_gateway` |
-| After a 403, the next request can lose its connection. | `clients/k40_connection_lost_after_403` |
-| In the child of a `fork`, a Python call can hang or never be sent. | `clients/fork_during_first_call_hangs_child`, `clients/keyed_calls_never_sent_after_fork` |
-| Java's `close()` returns before its futures are complete. | `clients/java_close_returns_before_futures` |
-| On 2 processors, one blocked Java continuation stalls other calls. | `clients/java_continuation_stalls_other_calls` |
-| One slow server, or a link of 1 Mbit/s, stalls a package's follower. | `clients/slow_server_stalls_follower`, `clients/follower_never_advances_on_slow_link` |
-| One faulty observer can make a pruned history take a page for each position. | `leads/k37_observer_makes_history_endless` |
-| One token's status reads, block reads or statements delay or fail other tokens' reads. | `guards/monitor_token_blocks_balance_reads`, `guards/binary_query_starves_other_tokens`, `guards/statement_slots_not_shared` |
-| Callers without a token can make `/metrics` and `/v1/genesis` answer 503. | `guards/anonymous_replies_exhaust_quota` |
-
-### Documented uses that are refused
-
-| Trigger and effect | Test |
-| --- | --- |
-| Paging a history out of a pruned period gets 503. | `storage/history_paging_fails_at_pruned_boundary` |
-| A package's follower cannot resume once its cursor's block is pruned. | `connectors/follower_stalls_when_cursor_block_is_pruned` |
-| A remote `export statement` fails if a genesis account has a limit. | `connectors/statement_needs_genesis_accounts` |
-| A finished import is refused when it runs again after pruning. | `connectors/k48_finished_import_after_pruning` |
-| After a verifier's key changes, a retry's reply with `receipts=true` verifies as `unconfirmed`. | `clients/retry_reply_does_not_verify` |
-| After its key is rotated, a gateway that starts without a quorum exits. | `record/gateway_with_rotated_key_exits_at_start` |
-| `--url --ca-file` refuses a plain self-signed certificate. | `guards/url_refuses_self_signed_ca_file` |
+| After most machines were paused for over 30 s, the cluster's time stays behind until `accept-clock`. | `crates/clock/tests/cluster.rs` |
+| A restarted gateway keeps a pruned id `pending` while any node is down. | `storage/restarted_gateway_keeps_pruned_id_pending` |
 
 ### Without a test
 
 The later sections have more, on the 5 s bound, time, the intake and stored proofs.
 
-- After a restore, a lying node, or one of 0.2.0, that holds the replaced log's higher certificate can stop the cluster and leave that lock on its verifiers.
-  Until a returning node reaches a peer, its holdings count.
-- A restore that loses a change of the verifiers gives readers "unreachable", and not `log_changed`. `attestlog renew` does not ask the log about a receipt with current keys.
-- A signing client that answers the new 403 by changing `key_namespace` pays its keys again. A keyed repeat can pay again if the reserve for renewals is exhausted.
-- A wiped node can relay a replaced log's certificate, and stop its peers with a false fork. `accept-loss` may confirm a replaced log's hidden blocks.
-- A node that falsely claims a lasting copy can let the last real keeper leave. Read errors on segments, or a keeper on 0.2.0, may do the same.
-- A 0.1.0 import whose journal is lost and whose blocks are pruned pays again. Moving a running feed's output to another file system can lose lines.
-- Holdings encode a node's retention as an accepted loss above height 2^63. It needs a message of its own.
-- A `pending` id of a pruned period does not name the awaited node.
-- An id that expires between a client's decision and its block leaves its current neighbors `linked_failed`. The request's own answer is right.
-- A sink with `--from now` that restarts after a failover has lost its table starts at the new present. One block that takes the database over 15 s is never split.
-- `restore --allow-gaps` of a pruned backup with a damaged last segment succeeds, but the cluster cannot load its state. Seen twice.
-- A lying sequencer can date a late retry 65 s early, although a cut-off is documented as exact to 5 s.
-- A verifier without an anchor reports its wall clock as the cluster's time. Errors about a client's CA file can quote a line of it. Read from the code.
-- The status page keeps a balance on screen after a sign-out while the server is paused. It briefly shows a stopped log after a gateway's pause, and `history_at_risk` after all sequencers restart.
-- `import accounts` never opens rows that were rejected once. An Excel workbook gets an error that does not name its format.
-- A redeployed Java application leaks threads and copies of the library. A relocated Java package fails with `UnsatisfiedLinkError`.
+Each is read from the code unless it says otherwise.
+
+**Restores**
+
+- A lying server can answer a new client's default read from the replaced log if that log was dated ahead, or before any verifier has the first new block.
+- A package's follower resumes by position, without an error, if its last delivered position is pruned or its only server says so. A read goes on while the only holder of its lost block is down.
+  A new client with only a verified height cannot notice a restore, nor can the child of a `fork` if a parent's thread held the headers' lock.
+- A recovery by 0.2.0, or on a machine whose clock is behind the replaced blocks, records no usable times. A returning disk or archive of the replaced log can then be confirmed.
+- A returning node can stop the cluster through a peer that has no block of the new log, if it reaches that peer first. Until it reaches a peer, its holdings count. If its disk is full, it archives before it learns of the fork.
+- A `recover` that is repeated with more nodes can leave kept blocks marked as replaced. They stay hidden, and none is lost. Seen on real processes.
+- One lying member can keep blocks below a gap hidden, or suspend the pruning of a node whose archive has a hole.
+- A backup whose snapshot or id window is damaged has no state, and cannot start a cluster alone.
+- `attestlog renew` does not ask the log about a receipt with current keys.
+
+**Payments and reads**
+
+- A signing client that changes `key_namespace` pays its keys again.
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
-- Several checks were relaxed after failing runs before 0.2.0 and are not restored, and several pages contradict each other on time bounds, id windows and tokens.
+- A caller that leaves many large replies unread gets 500 for a submitted request.
+- Due holds are released at 110,000 a second, so over 1.1 million with one deadline stay open for over 10 s.
+- A verifier with a longer retention adds to a pruned history only if it answers within 1.1 s. A submission's `pending` does not name the awaited node.
+- A token of 0.1.0 is still sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
+- The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. A sequencer that lies about accepting keeps a gateway that reaches only it ready.
+
+**Nodes and tools**
+
+- Syncs of over 1 s on between a third and two thirds of the stake stop the log.
+- With one archive and equal retentions, `history_at_risk` shows whenever the archive trails the pruning.
+- Moving a running feed's output to another file system can lose lines. A feed with a cursor of 0.2.0 repeated lines once beside an empty rotated file.
+- A sink with `--from now` that restarts after a failover has lost its table starts at the new present. One block that takes the database over 15 s is never split.
+- Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it.
+- Several checks of the simulator, the floods and the reads were relaxed after failing runs before 0.2.0, and are not restored.
 
 ## Unmet targets
 
@@ -128,28 +98,23 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 
 ## The 5 s bound
 
-- **With a block interval of 200 ms, a simulated strategy takes 5.4 s.** The honest leader carries over eight large blocks of a liar, more than honest verifiers attest in a short term.
-  It executes them again to check their signatures, and starts to cut after 650 ms. Dropping them could replace a signed block, so that needs a rule for which tips count.
-  [liars-with-processor-time.md](liars-with-processor-time.md#what-remains) has the strategy.
-- Other searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with a flooding client or with an outage of a quorum.
+- Searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with a flooding client or with an outage of a quorum.
 - The leader's predecessor can leave it blocks that count as evidence of censorship. A starved leader keeps its term, but is listed.
 - A leader that reports any envelope with old ids, even a final one, is not suspected for overrunning a short term. The verifiers still end the term. Read from the code.
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
 - It is tested to 301 verifiers by their timers only. The constant grace has not run on a real cluster above 100.
 - A leader can hold streams just below the reported lag, and a client's only near sequencer can slow down gradually. Neither is detected.
-- The fault harness checks gaps between receipts, not each payment's delay. Its soak of an hour was not run.
+- The fault harness's soak of an hour was not run.
 
 ## Consensus and time
 
 - Two promises are weaker than in 4fc387a, by design: a block's time has no bound of 4 s behind, and clock steps cover only new ids of the true time.
 - Liars can keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
   within 411 ms once it is needed ([adversaries.md](adversaries.md)).
-- If half of the stake reboots while the remaining anchors differ by over `max_clock_skew`, and every sequencer has the later one, blocks wait for that difference. Read from the code.
 - A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars are a quorum, as in a cold start,
   a second step of a quorum's wall clocks can exceed the limit.
 - Each stalling source of a state sync costs 500 ms. Their order is secret, so the bound is statistical: at most 3.9 s in 45 cases with a small state. Liars can waste the attempt that uses the highest head.
-- Any reply with data postpones a sync's retransmission by 1 s. If the requests to all honest sources were lost, a liar can delay it for 10 s. Read from the code.
-- A state sync cannot be abandoned for a replay. Its speed on real machines was not measured again with the new order of sources.
+- A state sync's speed on real machines was not measured again with the new order of sources.
 - Seed 40004700 waited 4.6 s for a block before the longer terms, and was not traced.
 
 ## Intake
@@ -172,15 +137,13 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 ## Keys, epochs and tools
 
 - A request whose ids 4fc387a replaced after more than 12 hours must be looked up, and not retried.
-- A read with a minimum height, by a reader that knows no later epoch, believes a third of its epoch's keys about holds, missing accounts and histories. It never believes `expired`.
 - The members' statements, not a ledger rule, keep an epoch from losing history or reusing a retired key. No block can show either.
-- An operation sent within 500 ms after the gateway's key loses a permission can still be `unauthorized`.
-- Every client checks currencies, but the ledger does not, so the gateway relays an envelope that other code signed with any currency.
+- The ledger does not check currencies. Clients and the gateway do.
 - Old command binaries pay nothing, but say that no sequencer was accepting envelopes, instead of naming their version.
 - The key filter and the remembered ids have no checksum, and execution does not check those of the indexes. Damaged memory can make one node miss an id or panic. Read from the code.
 - `audit --node` cannot tell a removed segment from an unfinished backfill. It fails and names the height.
 - A sink table that fell behind retention cannot continue.
-- A finished import whose blocks are pruned everywhere is refused when it runs again, and does not print its results.
+- A finished import with rejected rows is refused when it runs again after pruning.
 
 ## Stored proofs
 
@@ -188,7 +151,6 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Statements cannot be renewed. Nor can a block of format 1 that lies over about 1,000 blocks before the upgrade, if only an archive holds it.
 - With pruned verifiers, renewing a receipt of format 1 takes linear time (87 s for 5 million blocks). A gateway answers 503 after 5 s, and the retry that continues has no test.
 - `POST /v1/transfers/lookup` at a node does not link old receipts. Bulk renewal from a node competes with its lookups, and its effect on payments was inconclusive.
-- A client without a checkpoint gets its receipt back unchanged from a gateway that withholds epoch proofs. `renew --output -` writes a file named `-`.
 - The fault harness's own parser does not know renewed receipts.
 
 ## Tests
