@@ -14,4 +14,5 @@ a binary reply's proofs get one more second. Ids that a quorum decides are looke
 **Cost.** A lookup sends up to 32 queries at once.
 
 **Tests.** `record/silent_verifier_stalls_old_retries`, `record/old_retry_without_quorum_hangs`, `record/freeze_without_quorum_outlasts_deadline` (a later
-find: the check of permissions added 2 s), `client/tests/mock_cluster/silent_nodes.rs`.
+find: the check of permissions added 2 s), `guards/unknown_signer_outlasts_deadline` (another: two reads of the signer table),
+ `client/tests/mock_cluster/silent_nodes.rs`.

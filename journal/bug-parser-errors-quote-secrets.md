@@ -9,4 +9,6 @@ and the packages. A token pasted into `tokens.toml` reached the servers' logs.
 
 **Fix.** One function describes PEM errors without file contents. TOML errors mask runs of 12 or more hexadecimal digits that are not a number.
 
-**Tests.** `tests/test_secrets.py`.
+The test of this fix found a PEM key that was pasted into `gateway.toml`, and a token given to `token revoke` as its name. Runs of base64 are now masked too.
+
+**Tests.** `guards/inline_tls_key_is_logged`, `tests/test_secrets.py`.

@@ -95,11 +95,8 @@ def test_pruned_id_is_found_on_an_observer_and_unknown_without_one(cluster):
     prune_history(cluster, [name for name in cluster.node_names if name != "observer-0"], results[0]["height"])
     assert collect_answers(cluster, transfer) == {("committed", None)}
     prune_history(cluster, ["observer-0"], results[0]["height"])
-
-    def is_unknown_everywhere():
-        # `unknown` needs the answer of every node, so one that is unavailable for a moment makes an answer `pending`.
-        answers = collect_answers(cluster, transfer)
-        assert answers <= {("unknown", "history_pruned"), ("pending", None)}
-        return answers == {("unknown", "history_pruned")}
-
-    wait_until(is_unknown_everywhere, "every client says that the id is pruned")
+    # `unknown` needs the answer of every node.
+    path = f"/v1/transfers/{transfer['id']}"
+    for name in cluster.node_names:
+        wait_until(lambda name=name: cluster.send_request(path, server=name)[1].get("status") == "unknown", name)
+    assert collect_answers(cluster, transfer) == {("unknown", "history_pruned")}

@@ -118,6 +118,10 @@ def test_command_prints_no_secret_of_a_damaged_file(cluster, monkeypatch, file_n
         check_no_secret(cluster, result.stdout + result.stderr, context)
 
 
+def test_revocation_does_not_print_a_token_that_is_given_as_its_name(cluster):
+    check_no_secret(cluster, cluster.run_failing_command("token", "revoke", cluster.token), "token revoke")
+
+
 def test_package_raises_no_secret_of_a_damaged_ca_file(cluster):
     path, genesis = cluster.directory / "tls.pem", Genesis.load_file(cluster.directory / "genesis.json")
     messages, url = [], f"https://localhost:{cluster.base_port + 99}"

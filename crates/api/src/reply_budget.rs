@@ -15,16 +15,16 @@ use tokio::sync::Semaphore;
 use crate::Problem;
 use crate::scheduling::{Party, Quota};
 
-const MAX_UNREAD_SUBMISSION_BYTES: usize = 512 << 20;
+const MAX_UNREAD_SUBMISSION_BYTES: usize = 1 << 30;
 const MAX_UNREAD_READ_BYTES: usize = 256 << 20;
 /// Smaller replies are bounded by `max_connections`, and are sent even when the budget is exhausted.
 const MIN_CHARGED_BYTES: usize = 16 << 10;
 const MAX_WRITE_BYTES: usize = 64 << 10;
 const EXHAUSTED_BUDGET: &str = "too many large replies are waiting to be read";
 
-/// Marks the reply to a request whose operations were sent.
+/// Marks the reply to a request whose operations were sent, and names its party.
 #[derive(Clone)]
-struct Submitted;
+struct Submitted(Party);
 
 /// Names the party of a read in its reply.
 #[derive(Clone)]
@@ -33,12 +33,13 @@ pub(crate) struct ReadReply(pub Party);
 /// Serializes the reply to a request whose operations were sent, off the async workers if `is_large`. It waits
 /// for its turn, and no later failure becomes a 4xx or a 503, because those state that nothing was sent.
 pub async fn render_submitted_reply<T: Serialize>(
+    party: Party,
     is_large: bool,
     build_reply: impl FnOnce() -> T + Send + 'static,
 ) -> Response {
     // Apart from the reads' jobs, so that readers cannot delay payments. The connection limit bounds the queue.
     static RUNNING_JOBS: Semaphore = Semaphore::const_new(8);
-    let render_reply = || create_submitted_reply(Json(build_reply()));
+    let render_reply = move || create_submitted_reply(party, Json(build_reply()));
     if !is_large {
         return render_reply();
     }
@@ -51,8 +52,8 @@ pub async fn render_submitted_reply<T: Serialize>(
 }
 
 /// Like [`render_submitted_reply`], for a `body` that is ready.
-pub fn create_submitted_reply(body: impl IntoResponse) -> Response {
-    (axum::Extension(Submitted), body).into_response()
+pub fn create_submitted_reply(party: Party, body: impl IntoResponse) -> Response {
+    (axum::Extension(Submitted(party)), body).into_response()
 }
 
 fn report_lost_results(cause: &str) -> Response {
@@ -71,9 +72,8 @@ pub(crate) struct ReplyQuotas {
 
 impl ReplyQuotas {
     pub fn new() -> Self {
-        // All submissions count as one party, which gets half of a quota.
         Self {
-            submissions: Quota::new(2 * MAX_UNREAD_SUBMISSION_BYTES),
+            submissions: Quota::new(MAX_UNREAD_SUBMISSION_BYTES),
             reads: Quota::new(MAX_UNREAD_READ_BYTES),
         }
     }
@@ -84,12 +84,13 @@ impl ReplyQuotas {
         if byte_count < MIN_CHARGED_BYTES {
             return response;
         }
-        let is_submitted = response.extensions().get::<Submitted>().is_some();
-        let (quota, party) = match response.extensions().get::<ReadReply>() {
-            _ if is_submitted => (&self.submissions, Party::default()),
-            Some(ReadReply(party)) => (&self.reads, *party),
+        let submitted = response.extensions().get::<Submitted>();
+        let is_submitted = submitted.is_some();
+        let (quota, party) = match (submitted, response.extensions().get::<ReadReply>()) {
+            (Some(Submitted(party)), _) => (&self.submissions, *party),
+            (_, Some(ReadReply(party))) => (&self.reads, *party),
             // The others share a static buffer, or are an error or one account. Most need no token.
-            None => return response,
+            _ => return response,
         };
         let (mut parts, body) = response.into_parts();
         // Every handler returns a complete body.
@@ -145,9 +146,18 @@ mod tests {
         assert_eq!(charge(20_000).status(), 200);
     }
 
+    #[test]
+    fn unread_results_of_one_token_fail_no_reply_to_another() {
+        let quotas = ReplyQuotas { submissions: Quota::new(200_000), ..ReplyQuotas::new() };
+        let charge =
+            |party, length| quotas.charge_response(create_submitted_reply(party, vec![7_u8; length]));
+        let _unread = charge(1, 99_000);
+        assert_eq!([charge(1, 20_000).status(), charge(2, 20_000).status()], [500, 200]);
+    }
+
     #[tokio::test]
     async fn reply_after_a_submission_is_never_a_refusal() {
-        let replies = (0..2_000).map(|_| render_submitted_reply(true, || "7".repeat(20_000)));
+        let replies = (0..2_000).map(|_| render_submitted_reply(1, true, || "7".repeat(20_000)));
         let mut replies = futures_util::future::join_all(replies).await;
         assert!(replies.iter().all(|reply| reply.status() == 200));
         let without_reads = ReplyQuotas { reads: Quota::new(0), ..ReplyQuotas::new() };

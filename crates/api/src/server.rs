@@ -56,6 +56,8 @@ pub enum BindError {
     TlsRequired(SocketAddr),
     #[error("tls_certificate and tls_private_key must be set together")]
     IncompleteTlsConfig,
+    #[error("tls_certificate and tls_private_key take the paths of PEM files, not their contents")]
+    InlinePem,
     #[error("cannot read PEM file {}: {cause}", path.display())]
     Pem { path: PathBuf, cause: String },
     #[error("cannot read tls_private_key: {0}")]

@@ -120,8 +120,12 @@ fn list_tokens(directory: &ClusterDirectory, as_json: bool) -> Result<()> {
 
 fn revoke_token(directory: &ClusterDirectory, name: &str) -> Result<()> {
     TokenFile::update_file(&directory.get_token_file_path(), |file| {
-        let revoked = (file.tokens.remove(name))
-            .with_context(|| format!("there is no token named {name:?}; `token list` shows the names"))?;
+        let revoked = (file.tokens.remove(name)).with_context(|| {
+            format!(
+                "there is no token named {:?}; `token list` shows the names",
+                attestlog_config::files::mask_secrets(name)
+            )
+        })?;
         // An edited file may list one token under several names.
         file.tokens.retain(|_, record| record.hash != revoked.hash);
         file.revoked.insert(format_origin(&revoked), name.to_owned());

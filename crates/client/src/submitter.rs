@@ -205,7 +205,11 @@ impl Submitter {
     /// Like [`submit`](Self::submit) for an envelope signed elsewhere, by any signer.
     pub async fn submit_envelope(&self, envelope: Envelope) -> Result<Vec<Outcome>, SubmitError> {
         self.shared.reader.wait_for_time_step(envelope.get_operations()).await;
-        let signer = self.resolve_signer(&envelope).await?;
+        // Calls read the signer table in turn, so one can wait for two reads.
+        let time_left =
+            self.deadline.map_or(self.shared.config.timeout, |deadline| deadline - Instant::now());
+        let signer = tokio::time::timeout(time_left, self.resolve_signer(&envelope)).await;
+        let signer = signer.map_err(|_| ReadError::Timeout(time_left))??;
         let (digest, signature) = envelope.get_signed_digest(self.shared.reader.get_genesis());
         signer.public_key.verify_digest(&digest, &signature).map_err(|_| SubmitError::InvalidSignature)?;
         envelope.check_added_signers(signer.permissions).map_err(|error| SubmitError::Invalid(error.0))?;

@@ -113,17 +113,21 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
         .with_context(|| format!("{} is invalid", path.display()))
 }
 
-/// The parser quotes the invalid line, into which an operator may have pasted a token or a key.
-fn mask_secrets(text: &str) -> String {
-    const MIN_SECRET_DIGITS: usize = 12;
-    let runs = text.as_bytes().chunk_by(|left, right| left.is_ascii_hexdigit() == right.is_ascii_hexdigit());
-    let mask_run = |run: &[u8]| {
-        // A shorter run of decimal digits is a number.
-        let is_number = run.len() <= 20 && run.iter().all(u8::is_ascii_digit);
-        let is_secret = run.len() >= MIN_SECRET_DIGITS && run[0].is_ascii_hexdigit() && !is_number;
-        if is_secret { "*".repeat(run.len()) } else { String::from_utf8_lossy(run).into_owned() }
-    };
-    runs.map(mask_run).collect()
+/// Masks what may be a token, a key or a line of a PEM file in `text`, which quotes an operator's input.
+pub fn mask_secrets(text: &str) -> String {
+    // A shorter run of decimal digits is a number.
+    let is_hexadecimal_secret =
+        |run: &[u8]| run.len() >= 12 && (run.len() > 20 || !run.iter().all(u8::is_ascii_digit));
+    let is_base64_secret =
+        |run: &[u8]| run.len() >= 20 && run.iter().filter(|byte| byte.is_ascii_uppercase()).count() >= 4;
+    let text = mask_runs(text, |byte| byte.is_ascii_alphanumeric() || b"+/".contains(byte), is_base64_secret);
+    mask_runs(&text, u8::is_ascii_hexdigit, is_hexadecimal_secret)
+}
+
+fn mask_runs(text: &str, is_digit: impl Fn(&u8) -> bool, is_secret: impl Fn(&[u8]) -> bool) -> String {
+    let mut bytes = text.as_bytes().to_vec();
+    bytes.split_mut(|byte| !is_digit(byte)).filter(|run| is_secret(run)).for_each(|run| run.fill(b'*'));
+    String::from_utf8_lossy(&bytes).into_owned()
 }
 
 /// Returns the default value if `path` does not exist. A dangling symbolic link is an error.

@@ -5,6 +5,7 @@ mod command;
 mod epoch_activation;
 mod failures;
 mod health;
+mod height_waits;
 mod metrics;
 mod permissions;
 mod proofs;

@@ -16,6 +16,7 @@ use attestlog_types::{Currency, CurrencySource, Genesis, Header, NodeIndex, Tran
 
 use crate::block_tail::BlockTail;
 use crate::health::GatewayHealth;
+use crate::height_waits::HeightWaits;
 use crate::metrics::Metrics;
 use crate::proofs::prove_lookup;
 use crate::renewal::renew_header;
@@ -30,6 +31,7 @@ pub(crate) struct VerifiedReads {
     /// Like `reader`, for the threads of low priority.
     background_reader: Reader,
     tail: Arc<BlockTail>,
+    height_waits: Arc<HeightWaits>,
     metrics: Arc<Metrics>,
     health: Arc<GatewayHealth>,
     is_past_fence: AtomicBool,
@@ -41,6 +43,7 @@ impl VerifiedReads {
         let background_reader = reader.create_isolated_reader().with_min_height(0);
         let reads = Arc::new(Self {
             tail: BlockTail::new(background_reader.clone()),
+            height_waits: HeightWaits::new(reader.clone()),
             background_reader,
             reader: reader.with_min_height(0),
             fresh_reader: reader,
@@ -73,8 +76,7 @@ impl VerifiedReads {
             return Err(QueryError::NotReady);
         }
         if min_height > self.get_reader().get_floor_height() {
-            Box::pin(self.get_reader().with_min_height(min_height).read_finality(BlockSelector::Latest))
-                .await?;
+            Box::pin(self.height_waits.wait_for_height(min_height)).await?;
         }
         Ok(())
     }

@@ -177,7 +177,14 @@ async fn submit_envelope(
     check_encoded_currencies(&operations, allow_currency)?;
     let submission = state.relay_envelope(grant.origin, state.submitter.clone(), envelope);
     state
-        .run_submission(operations, with_receipts, parameters.get_first_proof_epoch(), |_| true, submission)
+        .run_submission(
+            grant.origin,
+            operations,
+            with_receipts,
+            parameters.get_first_proof_epoch(),
+            |_| true,
+            submission,
+        )
         .await
 }
 
@@ -195,6 +202,7 @@ impl SharedState {
                 self.submit_or_look_up(party, self.submitter.clone(), is_old, operations.clone());
             let filter = move |logged: &Operation| can_disclose(&grant, logged);
             self.run_submission(
+                party,
                 operations,
                 with_receipts,
                 parameters.get_first_proof_epoch(),
@@ -260,6 +268,7 @@ impl SharedState {
     /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.
     async fn run_submission(
         &self,
+        party: Party,
         operations: Vec<Operation>,
         with_receipts: bool,
         first_proof_epoch: Option<u64>,
@@ -274,7 +283,7 @@ impl SharedState {
         let proof_count = epochs.as_ref().map_or(0, |(epochs, epoch)| epochs.get_proofs(*epoch).len());
         let is_large =
             SubmitResults::count_receipts(&outcomes, with_receipts) + proof_count > MAX_INLINE_RECEIPTS;
-        Ok(render_submitted_reply(is_large, move || SubmitResults {
+        Ok(render_submitted_reply(party, is_large, move || SubmitResults {
             epoch_proofs: epochs.and_then(|(epochs, known_epoch)| encode_epoch_proofs(&epochs, known_epoch)),
             ..SubmitResults::with_filter(&operations, &outcomes, with_receipts, can_disclose)
         })

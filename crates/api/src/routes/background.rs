@@ -24,14 +24,17 @@ const MAX_READS_IN_PROGRESS: usize = 8192;
 const MAX_FOREGROUND_READS: usize = 4096;
 /// Leaves a read that waits twice as long the time to finish within its caller's timeout.
 const MAX_SLOT_WAIT: Duration = Duration::from_secs(2);
-/// A lookup of more ids takes one of the slots for large reads.
+/// A lookup of more ids takes one of the slots for large lookups.
 const MAX_SMALL_READ_IDS: usize = 16;
 
 static READS_IN_PROGRESS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX_READS_IN_PROGRESS));
 static FOREGROUND_READS: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX_FOREGROUND_READS));
 /// A large read holds megabytes of blocks, receipts and JSON.
 static LARGE_READS: LazyLock<Arc<FairSemaphore>> =
-    LazyLock::new(|| FairSemaphore::with_reserve(8, 1, MAX_SLOT_WAIT));
+    LazyLock::new(|| FairSemaphore::with_reserve(8, 2, MAX_SLOT_WAIT));
+/// A large lookup can wait for a quorum or a silent node, which must not delay pages.
+static LARGE_LOOKUPS: LazyLock<Arc<FairSemaphore>> =
+    LazyLock::new(|| FairSemaphore::with_reserve(8, 2, MAX_SLOT_WAIT));
 /// A small one mostly waits for a node.
 static SMALL_READS: LazyLock<Arc<FairSemaphore>> =
     LazyLock::new(|| FairSemaphore::with_reserve(256, 32, MAX_SLOT_WAIT));
@@ -61,7 +64,7 @@ pub enum ReadClass {
 pub async fn acquire_read_slot(class: ReadClass) -> Result<FairPermit, QueryError> {
     match class {
         ReadClass::Lookup { id_count: ..=MAX_SMALL_READ_IDS } => SMALL_READS.acquire(0).await,
-        ReadClass::Lookup { .. } => LARGE_READS.acquire(0).await,
+        ReadClass::Lookup { .. } => LARGE_LOOKUPS.acquire(0).await,
         ReadClass::Feed => LARGE_READS.acquire(1).await,
         ReadClass::Page => LARGE_READS.acquire(2).await,
         ReadClass::RenewalRequest => RENEWAL_REQUESTS.acquire(0).await,

@@ -1,8 +1,6 @@
 //! The binary reads of the client protocol, for tools that verify raw blocks and reach only HTTP.
 
-use std::time::Duration;
-
-use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS, Query, QueryReply, encode_frame};
+use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame};
 use axum::extract::State;
 use bytes::Bytes;
 use serde::Deserialize;
@@ -40,19 +38,29 @@ pub(super) async fn run_query(
     }
     let (min_height, mut query) = request?;
     let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
-    let (service, mut _slot) = (state.get_service(), None);
+    let mut _slot = None;
     if let Some(class) = classify_query(&query) {
-        // A query holds no slot while it waits for a block.
-        if let Err(error) = service.wait_for_min_height(min_height).await {
+        if let Err(error) = wait_for_blocks(&state, min_height, &mut query).await {
             return Ok(encode_frame(&Err::<QueryReply, _>(error)));
-        }
-        if let Query::Blocks { from_height, wait_ms: wait_ms @ 1.., .. } = &mut query {
-            let wait = Duration::from_millis(std::mem::take(wait_ms).min(MAX_WAIT_MS).into());
-            tokio::time::timeout(wait, service.wait_for_min_height(*from_height)).await.ok();
         }
         _slot = Some(acquire_read_slot(class).await?);
     }
-    Ok(encode_frame(&service.run_query(min_height, query).await))
+    Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
+}
+
+/// Does the waiting of `query`, so that it holds no slot meanwhile.
+async fn wait_for_blocks(state: &ApiState, min_height: u64, query: &mut Query) -> Result<(), QueryError> {
+    let service = state.get_service();
+    let Query::Blocks { from_height, wait_ms: wait_ms @ 1.., .. } = query else {
+        return service.wait_for_min_height(min_height).await;
+    };
+    let (wait_ms, (_, head)) =
+        (std::mem::take(wait_ms), service.read_header(min_height, BlockSelector::Latest).await?);
+    if *from_height > head.height {
+        // At a gateway, this waits on the stream that all feeds share.
+        service.read_blocks(min_height, *from_height, 1, wait_ms.min(MAX_WAIT_MS)).await?;
+    }
+    Ok(())
 }
 
 /// Returns the class of a query that reads the log or a whole state.

@@ -16,7 +16,7 @@ type FlowKey = (Party, u8);
 
 pub struct FairSemaphore {
     slot_count: u32,
-    max_party_slots: u32,
+    reserved_count: u32,
     max_wait: Duration,
     state: Mutex<State>,
 }
@@ -50,15 +50,10 @@ impl FairSemaphore {
         Self::with_reserve(slot_count, 0, max_wait)
     }
 
-    /// Each party leaves `reserved_count` slots to the others. Use it if a read can hold its slot for longer than
-    /// `max_wait`, as while it waits for a silent node.
+    /// The last `reserved_count` free slots go only to parties that hold none. Use it if a read can hold its slot for
+    /// longer than `max_wait`, as while it waits for a silent node.
     pub fn with_reserve(slot_count: u32, reserved_count: u32, max_wait: Duration) -> Arc<Self> {
-        Arc::new(Self {
-            slot_count,
-            max_party_slots: slot_count - reserved_count,
-            max_wait,
-            state: Mutex::default(),
-        })
+        Arc::new(Self { slot_count, reserved_count, max_wait, state: Mutex::default() })
     }
 
     /// Waits for a slot on behalf of the current party. Fails at once if the expected wait exceeds `max_wait`, and
@@ -68,8 +63,9 @@ impl FairSemaphore {
         let receiver = {
             let mut state = self.state.lock();
             let (usage, flow_count) = (state.virtual_time, state.flows.len() as u32);
+            let free_count = self.slot_count - state.running_count;
             let has_free_slot =
-                state.running_count < self.slot_count && state.count_running(key.0) < self.max_party_slots;
+                free_count > self.reserved_count || (free_count > 0 && !state.holds_slot(key.0));
             state.running_count += u32::from(has_free_slot);
             let flow = state.flows.entry(key).or_insert_with(|| Flow {
                 usage,
@@ -100,8 +96,8 @@ impl FairSemaphore {
 }
 
 impl State {
-    fn count_running(&self, party: Party) -> u32 {
-        self.flows.range((party, 0)..=(party, u8::MAX)).map(|(_, flow)| flow.running_count).sum()
+    fn holds_slot(&self, party: Party) -> bool {
+        self.flows.range((party, 0)..=(party, u8::MAX)).any(|(_, flow)| flow.running_count > 0)
     }
 
     /// Ends a read of `key`, and passes its slot to the waiter whose flow has used the least.
@@ -109,7 +105,7 @@ impl State {
         &mut self,
         key: FlowKey,
         cost: Duration,
-        max_party_slots: u32,
+        semaphore: &FairSemaphore,
     ) -> Option<(FlowKey, oneshot::Sender<FairPermit>)> {
         let flow = self.flows.get_mut(&key).expect("a flow stays while it has a running read");
         flow.running_count -= 1;
@@ -119,13 +115,17 @@ impl State {
             while flow.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
             flow.running_count > 0 || !flow.waiters.is_empty()
         });
-        let waiting = self
-            .flows
-            .iter()
-            .filter(|(key, flow)| !flow.waiters.is_empty() && self.count_running(key.0) < max_party_slots);
-        let Some((&key, _)) =
-            waiting.min_by_key(|(_, flow)| flow.usage + flow.mean_cost * flow.running_count)
-        else {
+        let is_reserved = semaphore.slot_count - self.running_count < semaphore.reserved_count;
+        let waiting = self.flows.iter().filter(|(_, flow)| !flow.waiters.is_empty());
+        // A party without a slot goes first, because no further slot may be passed on for long.
+        let get_rank = |key: &FlowKey, flow: &Flow| {
+            (
+                semaphore.reserved_count > 0 && self.holds_slot(key.0),
+                flow.usage + flow.mean_cost * flow.running_count,
+            )
+        };
+        let next = waiting.min_by_key(|(key, flow)| get_rank(key, flow));
+        let Some((&key, _)) = next.filter(|(key, _)| !is_reserved || !self.holds_slot(key.0)) else {
             self.running_count -= 1;
             return None;
         };
@@ -138,11 +138,8 @@ impl State {
 
 impl Drop for FairPermit {
     fn drop(&mut self) {
-        let next = self.semaphore.state.lock().pass_slot(
-            self.key,
-            self.start_time.elapsed(),
-            self.semaphore.max_party_slots,
-        );
+        let next =
+            self.semaphore.state.lock().pass_slot(self.key, self.start_time.elapsed(), &self.semaphore);
         // The lock is released, because a waiter that has just left drops its permit here.
         if let Some((key, waiter)) = next {
             drop(waiter.send(self.semaphore.create_permit(key)));
@@ -202,16 +199,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn party_whose_reads_hang_leaves_the_reserve_to_others() {
-        let (semaphore, start_time) = (FairSemaphore::with_reserve(3, 1, MAX_WAIT), Instant::now());
+    async fn parties_whose_reads_hang_leave_the_reserve_to_others() {
+        let (semaphore, start_time) = (FairSemaphore::with_reserve(4, 2, MAX_WAIT), Instant::now());
         let run_other_reads = async {
             for _ in 0..5 {
-                run_read(&semaphore, 2, 10).await.unwrap();
+                run_read(&semaphore, 9, 10).await.unwrap();
             }
             start_time.elapsed()
         };
-        let (_, time) =
-            tokio::join!(join_all((0..6).map(|_| run_read(&semaphore, 1, 5_000))), run_other_reads);
+        let (_, time) = tokio::join!(
+            join_all((0..12).map(|index| run_read(&semaphore, index / 6, 5_000))),
+            run_other_reads
+        );
         assert_eq!(time, Duration::from_millis(50));
     }
 

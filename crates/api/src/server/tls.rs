@@ -30,6 +30,13 @@ pub(super) fn watch_certificate(
         (None, None) => return Ok(None),
         _ => return Err(BindError::IncompleteTlsConfig),
     };
+    // Every later error quotes the path.
+    if [&files.certificate, &files.private_key]
+        .iter()
+        .any(|path| path.to_string_lossy().contains("-----BEGIN"))
+    {
+        return Err(BindError::InlinePem);
+    }
     // Subscribed first, so that no renewal after the first load is missed.
     let hangups = signal(SignalKind::hangup()).map_err(BindError::Signal)?;
     let (sender, receiver) = watch::channel(files.load_acceptor()?);

@@ -156,40 +156,41 @@ impl Reader {
                 return Err(attempt.into_error());
             }
             tokio::select! {
-                biased;
-                Some((node, reply)) = replies.next() => {
-                    if is_outdated() {
-                        return Ok(None);
-                    }
-                    let verdict = reply.and_then(|reply| judge(node, reply));
-                    // An epoch that began while `judge` ran can have made a valid reply fail.
-                    if verdict.is_err() && is_outdated() {
-                        return Ok(None);
-                    }
-                    if let Some(result) = attempt.handle_verdict(node, verdict) {
-                        return result.map(Some);
-                    }
-                    // A page needs a blocking set, which the verifiers that have not answered no longer are.
-                    if matches!(query, Query::AccountHistory { .. })
-                        && !committee.is_blocking(committee.get_total_stake() - attempt.pruned_stake)
-                    {
-                        return Err(attempt.into_error());
-                    }
-                }
-                _ = epochs.changed() => {}
-                () = sleep_until(hedge_time.min(deadline)) => {
-                    if hedge_time >= deadline {
-                        return Err(attempt.into_error());
-                    }
-                    attempt.start_hedge();
-                    hedge_count += 1;
-                    if hedge_count > SINGLE_HEDGE_COUNT && !is_bulk {
-                        attempt.min_awaited_count = attempt.min_awaited_count.saturating_mul(2);
-                    }
-                    hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
-                    hedge_time = Instant::now() + hedge_delay;
-                }
-            }
+                            biased;
+                            Some((node, reply)) = replies.next() => {
+                                if is_outdated() {
+                                    return Ok(None);
+                                }
+                                let verdict = reply.and_then(|reply| judge(node, reply));
+                                // An epoch that began while `judge` ran can have made a valid reply fail.
+                                if verdict.is_err() && is_outdated() {
+                                    return Ok(None);
+                                }
+                                if let Some(result) = attempt.handle_verdict(node, verdict) {
+                                    return result.map(Some);
+                                }
+                                // A page needs a blocking set, which the verifiers that have not answered no longer are.
+                                if matches!(query, Query::AccountHistory { .. })
+                                    && !committee.is_blocking(committee.get_total_stake() - attempt.pruned_stake)
+                                {
+                                    return Err(attempt.into_error());
+                                }
+                            }
+                            _ = epochs.changed() => {}
+                            () = sleep_until(hedge_time.min(deadline)) => {
+                                if hedge_time >= deadline {
+                                    return Err(attempt.into_error());
+                                }
+                                // A node that waits for a height that is not final yet is not slow.
+            attempt.start_hedge(min_height <= self.get_floor_height());
+                                hedge_count += 1;
+                                if hedge_count > SINGLE_HEDGE_COUNT && !is_bulk {
+                                    attempt.min_awaited_count = attempt.min_awaited_count.saturating_mul(2);
+                                }
+                                hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
+                                hedge_time = Instant::now() + hedge_delay;
+                            }
+                        }
         }
     }
 
@@ -276,8 +277,8 @@ impl<'a> Attempt<'a> {
     }
 
     /// Stops counting on the awaited nodes. Their replies are still used if they arrive.
-    fn start_hedge(&mut self) {
-        for node in self.awaited.drain(..) {
+    fn start_hedge(&mut self, demotes_nodes: bool) {
+        for node in self.awaited.drain(..).filter(|_| demotes_nodes) {
             self.reader.get_connection(node).demote_node();
         }
         if self.candidates.is_empty() && self.can_retry() {

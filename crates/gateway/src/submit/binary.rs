@@ -7,6 +7,7 @@ use std::time::Instant;
 use attestlog_api::access::{RelayAccess, SigningAccess};
 use attestlog_api::extract::{QueryParameters, RequestBody};
 use attestlog_api::json::UNDISCLOSED_ENTRY_DETAIL;
+use attestlog_api::scheduling::Party;
 use attestlog_api::{Problem, create_submitted_reply};
 use attestlog_client::{LookupResult, Outcome, Reader, Receipt, UnknownReason, find_first_position};
 use attestlog_types::wire::{RelayedAnswer, encode_frame};
@@ -51,7 +52,7 @@ pub(super) async fn submit_binary_operations(
     let (submitter, is_old) = (state.submitter.without_key_resolution(), state.is_old_retry(&operations));
     super::run_request(party, is_old, async move {
         let submission = state.submit_or_look_up(party, submitter, is_old, operations.clone());
-        state.prove_submission(&operations, |logged| can_disclose(&grant, logged), submission).await
+        state.prove_submission(party, &operations, |logged| can_disclose(&grant, logged), submission).await
     })
     .await
 }
@@ -76,12 +77,13 @@ pub(super) async fn submit_binary_envelope(
     namespace.check_operations(&grant, envelope.get_operations())?;
     let submission =
         state.relay_envelope(grant.origin, state.submitter.without_key_resolution(), envelope.clone());
-    state.prove_submission(envelope.get_operations(), |_| true, submission).await
+    state.prove_submission(grant.origin, envelope.get_operations(), |_| true, submission).await
 }
 
 impl SharedState {
     async fn prove_submission(
         &self,
+        party: Party,
         operations: &[Operation],
         can_disclose: impl Fn(&Operation) -> bool,
         submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
@@ -130,7 +132,7 @@ impl SharedState {
         reply.answer.receipts = merge_receipts(receipts.into_iter(), can_disclose);
         reply.expiry_proof =
             timeout_at(deadline, prove_absence(&reader, &absent_ids)).await.unwrap_or_default();
-        Ok(create_submitted_reply(encode_frame(&reply)))
+        Ok(create_submitted_reply(party, encode_frame(&reply)))
     }
 }
 

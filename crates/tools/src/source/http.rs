@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::ReadError;
@@ -21,6 +22,10 @@ use ureq::Agent;
 
 use super::http_agent::create_agent;
 use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES, Source};
+
+/// How long a request is repeated while the token's share of the server is used up.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct HttpAccess {
     agent: Agent,
@@ -54,10 +59,15 @@ impl HttpAccess {
 
     fn post_query(&self, url: &str, min_height: u64, query: Query) -> Result<Answer> {
         let send_request = || {
-            let request = self.agent.post(url).header("Authorization", &self.authorization);
-            let mut response = request
-                .content_type("application/octet-stream")
-                .send(&encode_frame(&(min_height, query))[..])?;
+            let (frame, deadline) = (encode_frame(&(min_height, query)), Instant::now() + OVERLOAD_TIMEOUT);
+            let mut response = loop {
+                let request = self.agent.post(url).header("Authorization", &self.authorization);
+                let response = request.content_type("application/octet-stream").send(&frame[..])?;
+                if response.status() != 429 || Instant::now() >= deadline {
+                    break response;
+                }
+                std::thread::sleep(OVERLOAD_RETRY_DELAY);
+            };
             if let Some(location) =
                 response.headers().get("Location").filter(|_| response.status().is_redirection())
             {
@@ -67,6 +77,12 @@ impl HttpAccess {
             }
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES as u64).read_to_vec()?;
             let excerpt = || String::from_utf8_lossy(&body[..body.len().min(300)]).escape_debug().to_string();
+            ensure!(
+                response.status() != 401,
+                "{}: {}; a server of release 0.2.0 or earlier answers so to every token",
+                response.status(),
+                excerpt()
+            );
             ensure!(response.status().is_success(), "{}: {}", response.status(), excerpt());
             Ok(borsh::from_slice::<Result<QueryReply, QueryError>>(&body)??.answer)
         };
