@@ -114,7 +114,7 @@ impl HttpAccess {
 
     /// Returns whether a quorum confirms that the latest epoch's protocol version has no signed freshness rounds.
     fn is_upgrade_confirmed(&self, log: &Source) -> Result<bool> {
-        let (epochs, nonce) = (log.fetch_epochs(u64::MAX)?, rand::random());
+        let (epochs, nonce) = (log.get_epochs(), rand::random());
         let committee = epochs.select_committee(SignedClaim::Undated)?;
         if FreshnessProof::is_supported(committee) {
             return Ok(false);
@@ -160,6 +160,8 @@ impl LogAccess for HttpAccess {
         if self.min_height.is_some() {
             return self.read_finality(BlockSelector::Latest);
         }
+        // Every release answers this, so an unusable server fails here, and is not asked again as an earlier release.
+        log.fetch_epochs(u64::MAX)?;
         loop {
             let nonce = rand::random();
             let proof = match self.send_query(Query::FreshnessProof { nonce }) {
