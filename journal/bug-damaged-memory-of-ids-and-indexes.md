@@ -9,5 +9,5 @@
 | An id is missed in the admission of an envelope | It proposes or relays an envelope without a new id. | Verifiers refuse the block, which costs a term. |
 | An index cell makes execution panic | The process aborts before it signs (`abort_on_panic`). | Indexes are never stored, so the restart rebuilds them from verified records. |
 
-The same damage on a third of the stake would be needed for a false `expired`, and on a quorum for a second payment. Each node hashes ids with a secret key of its own, so one bad address hits different ids.
+A false `expired` needs damaged and lying verifiers with a third of the stake together, and a second payment needs a quorum of them. Each node hashes ids with a secret key of its own, so one bad address hits different ids.
 A checksum on these tables would cost every transfer, and would still leave every other byte of the process unchecked.

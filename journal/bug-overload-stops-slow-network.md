@@ -18,4 +18,7 @@ In the simulator, the burst of 180,000 transfers was not final after 20 s with t
 **What remains.** On real processes the log now advances throughout, and one probe finalized the whole burst in 18 s. The case allows about 20 s, and in two runs on a busy machine 8 and 31 of 49 later payments
 were still late. The sequencers sent about 210 MB for 8 MB of transfers. Not separated: direct broadcast of small blocks, repairs of shards that are timed at 40 MB/s, and streams that each new leader gets again.
 
+An independent test of this fix found that one request of 8,192 transfers stops seven verifiers for a minute on sequencer links of 6 Mbit/s. Its block takes over 2 s to leave, and no view
+lasts longer, so each leader sends it again. `tests/cases/stress/one_large_request_stops_slow_links.py` is expected to fail.
+
 **Tests.** `log_resumes_after_a_burst_on_a_slow_network`. `tests/cases/stress/k45_repeated_block_replies_stop_slow_network.py` is still expected to fail.

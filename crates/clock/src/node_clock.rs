@@ -267,16 +267,7 @@ impl NodeClock {
                 self.step_budget_us -= step_us.clamp(0, self.step_budget_us);
             }
         }
-        // Between two anchors the median moves nobody. Verifiers without an anchor then vote with their estimate, and
-        // would wait for each block of a sequencer that keeps the later time.
-        if !self.committee.is_verifier(self.node)
-            && let Some(estimate_us) =
-                self.create_survey(&self.committee, i64::MAX, self.offset_us).estimate_offset_us()
-            && estimate_us >= self.get_min_offset_us(now)
-            && estimate_us < self.offset_us - self.get_max_clock_skew_us()
-        {
-            self.offset_us = estimate_us;
-        }
+        self.offset_us = self.find_earlier_voting_offset_us(now).unwrap_or(self.offset_us);
         // After a pause of the process, the readings that would outvote its own wall clock have expired.
         let elapsed_us = now.boot_us.saturating_sub(self.last_step.boot_us).min(10 * STEP_INTERVAL_US);
         let max_change_us = (elapsed_us / SLEW_DIVISOR) as i64;
@@ -287,6 +278,22 @@ impl NodeClock {
         self.offset_us = self.offset_us.max(self.get_min_offset_us(now));
         self.step_budget_us = self.max_step_us.min(self.step_budget_us + max_change_us);
         self.stepped_offset_us = self.find_stepped_offset_us();
+    }
+
+    /// Between two anchors the median moves nobody. Verifiers without an anchor then vote with the earlier one, and would
+    /// wait for each block of a sequencer that keeps the later one. Returns their time unless it is before this machine's
+    /// wall clock, because slow clocks must make the log wait and not date its blocks early.
+    fn find_earlier_voting_offset_us(&self, now: MachineTime) -> Option<i64> {
+        if self.committee.is_verifier(self.node) {
+            return None;
+        }
+        let survey = self.create_survey(&self.committee, i64::MAX, self.offset_us);
+        let skew_us = self.get_max_clock_skew_us();
+        let min_offset_us = self.get_min_offset_us(now).max(now.get_wall_offset_us() - skew_us);
+        survey.estimate_offset_us().filter(|offset_us| {
+            self.committee.is_blocking(survey.anchors.sum_stake())
+                && (min_offset_us..self.offset_us - skew_us).contains(offset_us)
+        })
     }
 
     fn get_max_offset_us(&self) -> i64 {

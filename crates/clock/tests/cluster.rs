@@ -522,12 +522,25 @@ fn long_pause_of_every_machine_needs_no_operator() {
 #[test]
 fn sequencer_takes_the_time_with_which_a_quorum_votes_while_two_anchors_differ() {
     let mut cluster = Cluster::start(&[1; 4]);
-    cluster.pause_machines(&[1], 600 * SECOND);
-    cluster.set_wall_errors([2, 3], -HOUR);
+    // These nodes have followed wrong forward steps.
+    for (node, lead_us) in [(0, 20 * SECOND), (1, 5 * SECOND), (4, 20 * SECOND)] {
+        cluster.machines[node].boot_us += lead_us;
+        cluster.restart_node(node, false);
+    }
     (2..4).for_each(|node| cluster.restart_node(node, true));
     cluster.run_for(2 * SECOND);
-    assert!((1..5).all(|node| (cluster.get_error_us(node) + 600 * SECOND).abs() < 50 * MS));
-    cluster.set_wall_errors(0..5, 0);
-    cluster.run_for(3 * SECOND);
-    cluster.expect_errors_below(SECOND, 50 * MS);
+    assert!((1..5).all(|node| (cluster.get_error_us(node) - 5 * SECOND).abs() < 100 * MS));
+}
+
+#[test]
+fn sequencer_keeps_its_time_although_verifiers_vote_with_slow_clocks() {
+    for has_liar in [false, true] {
+        let mut cluster = Cluster::start(&[30, 30, 20, 10, 10]);
+        cluster.machines[1].is_up = false;
+        cluster.machines[4].lie_us = has_liar.then_some(-20 * SECOND);
+        cluster.set_wall_errors(2..5, -20 * SECOND);
+        (2..5).for_each(|node| cluster.restart_node(node, true));
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.get_error_us(5).abs() < 100 * MS, "{} us", cluster.get_error_us(5));
+    }
 }

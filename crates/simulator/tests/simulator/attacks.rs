@@ -345,3 +345,38 @@ fn three_liars_keep_the_bound_with_a_block_interval_of_200_ms() {
         require_max_delay(Attack { seed, duration_us: 12 * SECOND, ..attack }, RESUME_TIMEOUT_US);
     }
 }
+
+/// Known issue: about one seed in four takes over 6 s.
+#[test]
+#[should_panic(expected = "achieved")]
+fn three_liars_that_starve_the_standbys_keep_the_bound_with_a_block_interval_of_200_ms() {
+    let strategy = "sequencer_behavior=StarveStandbys term=1100 short_term=never idle_spacing=4 first_proposal=1400 \
+        proposal_delay=never proposal_targets=blocking_set omits_bodies=yes lock_delay=10 \
+        finality_delay=never handover_delay=never end_term_delay=90 certificate_targets=blocking_set \
+        reply_delay=190 false_term_ending=yes heartbeat_interval=420 pong_delay=190 padding=continuous \
+        envelope_delay=never victim_ratio=16 refusal=exceeds_credit overdue_delay=never receipt_delay=never \
+        accepting_claim=alternating credit_claim=unlimited false_reports=distinct batch_delay=40 \
+        stream_flood=forged bulk_claim=clients verifier_behavior=ExtremeValues vote_delay=never \
+        timeout_delay=never false_relays=yes";
+    let attack = Attack { has_costs: true, block_interval_ms: Some(200), ..create_attack(3, strategy) };
+    for seed in 1..=32 {
+        require_max_delay(Attack { seed, duration_us: 12 * SECOND, ..attack }, RESUME_TIMEOUT_US);
+    }
+}
+
+/// Known issue: every seed takes over 6 s, and some payments reach their timeout.
+#[test]
+#[should_panic(expected = "achieved")]
+fn three_liars_with_a_flooding_client_keep_the_bound_with_a_block_interval_of_200_ms() {
+    let strategy = "sequencer_behavior=ShowCertificatesToFew term=1100 short_term=650 first_proposal=480 \
+        proposal_targets=blocking_set omits_bodies=yes lock_delay=190 finality_delay=never \
+        handover_delay=never certificate_targets=verifiers reply_delay=never false_proposals=yes \
+        heartbeat_interval=420 pong_delay=never padding=own envelope_delay=never victim_ratio=256 \
+        refusal=exceeds_credit overdue_delay=480 receipt_delay=never credit_claim=unlimited \
+        false_reports=distinct batch_delay=190 equivocates_batches=yes stream_flood=valid bulk_claim=flood \
+        client_flood=no_backlog verifier_behavior=ExtremeValues timeout_delay=950 false_relays=yes";
+    let attack = Attack { has_costs: true, block_interval_ms: Some(200), ..create_attack(3, strategy) };
+    for seed in 1..=32 {
+        require_max_delay(Attack { seed, duration_us: 12 * SECOND, ..attack }, RESUME_TIMEOUT_US);
+    }
+}
