@@ -8,6 +8,11 @@
 
 **Fix.** Within 3 s, the gateway must have verified a receipt, or an accepting sequencer must have answered at the latest final height.
 
-**Cost.** An idle gateway asks each accepting sequencer five times a second. A sequencer that follows the log and lies about accepting is not detected.
+**Failed attempt.** The test of that fix cut the sequencer off from all peers but one verifier. It followed the log, and paid nothing. A sequencer now also
+stops counting when it has left an envelope unanswered for 5 s while the log advances. That ends 60 s after the last one, because a load balancer sends no more.
+Counting any answer as progress failed too, so a receipt that takes over 5 s does not count.
 
-**Tests.** `stress/gateway_ready_while_nothing_pays`, `tests/test_gateway_readiness.py`.
+**Cost.** An idle gateway asks each accepting sequencer five times a second. It notices a half-connected sequencer only after a payment has waited for 8 s, and
+does not notice one that refuses every envelope.
+
+**Tests.** `stress/gateway_ready_while_nothing_pays`, `stress/gateway_ready_with_half_connected_sequencer`, `tests/test_gateway_readiness.py`.

@@ -86,11 +86,13 @@ pub struct SubmitterStatistics {
     pub resent_count: u64,
     /// Ids looked up, once for each lookup.
     pub lookup_count: u64,
-    /// Envelopes that have a verified receipt.
+    /// Envelopes whose verified receipt arrived within 5 s of their first send.
     pub receipt_count: u64,
     pub has_accepting_sequencer: bool,
     /// Those that claim to accept envelopes.
     pub accepting_sequencers: BTreeSet<NodeIndex>,
+    /// For each sequencer, the send times of the oldest and the newest envelope that it has not answered.
+    pub unanswered_times: BTreeMap<NodeIndex, (Instant, Instant)>,
     pub last_connection_error: Option<String>,
 }
 

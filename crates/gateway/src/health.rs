@@ -21,6 +21,10 @@ const LEDGER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the replacement of a failed sequencer, during which payments are only late.
 const MAX_STALL: Duration = Duration::from_secs(3);
+/// The promised bound on a payment's delay.
+const MAX_ANSWER_DELAY: Duration = Duration::from_secs(5);
+/// A gateway that is not ready gets no payment that could show a recovery, so an unanswered one counts only this long.
+const MAX_UNANSWERED_AGE: Duration = Duration::from_secs(60);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// After a longer time between two ticks, the process has been paused or starved.
 const MAX_TICK_GAP: Duration = Duration::from_secs(1);
@@ -166,7 +170,8 @@ impl GatewayHealth {
         }
     }
 
-    /// A sequencer that is paused or cut off from its peers still claims to accept envelopes.
+    /// A sequencer that is paused or cut off from its peers still claims to accept envelopes. One that reaches a single
+    /// verifier even follows the log, and only its unanswered envelopes show that it cannot pay.
     async fn follow_sequencers(self: Arc<Self>) {
         let mut receipt_count = 0;
         loop {
@@ -174,7 +179,17 @@ impl GatewayHealth {
             let has_receipt = std::mem::replace(&mut receipt_count, statistics.receipt_count) < receipt_count;
             let reader = self.reader.with_min_height(self.reader.get_floor_height());
             let read_head = |node: &_| reader.query_node(*node, Query::Finality(BlockSelector::Latest));
-            let heads = FuturesUnordered::from_iter(statistics.accepting_sequencers.iter().map(read_head));
+            // No sequencer can answer while the log has stopped.
+            let is_stalled = self.get_stall(&self.state.lock()) > MAX_STALL;
+            let is_answering = |node: &&_| {
+                is_stalled
+                    || statistics.unanswered_times.get(*node).is_none_or(|(first, last)| {
+                        first.elapsed() < MAX_ANSWER_DELAY || last.elapsed() > MAX_UNANSWERED_AGE
+                    })
+            };
+            let heads = FuturesUnordered::from_iter(
+                statistics.accepting_sequencers.iter().filter(is_answering).map(read_head),
+            );
             if has_receipt || heads.any(|head| std::future::ready(head.is_ok())).await {
                 self.state.lock().accepting_time = Some(Instant::now());
             }
@@ -242,7 +257,7 @@ impl GatewayHealth {
             let names =
                 format_list(statistics.accepting_sequencers.iter().map(|it| self.reader.get_node_name(*it)));
             let message = format!(
-                "the sequencers that accept the gateway's envelopes are silent or behind the log: {names}"
+                "the sequencers that accept the gateway's envelopes do not answer them, or are behind the log: {names}"
             );
             return Some(HealthProblem::new(ProblemKind::NoSequencer, message));
         }

@@ -76,6 +76,11 @@ impl Link {
         self.unanswered.values().next().is_some_and(|(_, send_time)| *send_time + timeout <= now)
     }
 
+    /// Returns the send times of the oldest and the newest unanswered request.
+    pub fn find_unanswered_times(&self) -> Option<(Instant, Instant)> {
+        Some((self.unanswered.first_key_value()?.1.1, self.unanswered.last_key_value()?.1.1))
+    }
+
     pub fn record_send(&mut self, request_id: RequestId, weight: usize, send_time: Instant) {
         self.unanswered.insert(request_id, (weight, send_time));
         self.unanswered_weight += weight;
