@@ -25,4 +25,6 @@ verifiers take a proposal after the view's first lock as a new one, and would bl
 | Liars starve the standbys | 3 over 5 s, up to 6.8 s | 2 over 5 s, up to 6.3 s |
 | A client floods too | 6.0 to 8.7 s | 6.7 to 7.9 s in five; in three a payment reached its timeout of 10 s |
 
+So the flood may have become worse. With either the early check of signatures or the shorter pipeline of a congested leader switched off, its 8 seeds took 5.6 to 9.3 s. That few seeds do not tell which is the cause.
+
 **Test.** `three_liars_keep_the_bound_with_a_block_interval_of_200_ms`, now with 12 seeds. Seed 1 alone passed by chance after an unrelated change.
