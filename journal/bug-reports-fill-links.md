@@ -14,4 +14,7 @@ starvation of a sequencer between two large reports, and so break the 5 s bound 
 
 **Cost.** While most verifiers run 0.2.0, large reports leave at 250 kB/s.
 
+**What remains.** An independent test of this fix let 45% of the stake receive at 10 Mbit/s, and a burst stopped the log for over 100 s. The fast majority acknowledges at once, so reports
+to the verifiers that the quorum needs are not paced. Pacing each verifier by itself has not been tried. `tests/cases/stress/burst_stops_log_with_slow_minority.py` is expected to fail.
+
 **Tests.** `reports_to_many_verifiers_do_not_fill_the_links_of_the_sequencers` and `tests/cases/stress/reports_saturate_sequencer_links.py`.
