@@ -32,8 +32,11 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | After a restore, a node that returns on its earlier disk stops the cluster if it runs 0.2.0 or lies. Move such disks aside first. | `operator/released_node_stops_restored_cluster` |
-| On slow links, an overload delays payments beyond 5 s. | `stress/k45_repeated_block_replies_stop_slow_network` |
-| In a long overload, every id of one submitter can expire. | `stress/k46_every_id_of_a_submitter_expires` |
+| If the sequencers or over a third of the stake have links of 10 Mbit/s or less, a burst or one large request stops the log for a minute or more. | `stress/burst_stops_log_with_slow_minority`, `stress/one_large_request_stops_slow_links` |
+| If every verifier's syncs take 2 s, a block becomes final only about once a minute. | `stress/slow_syncs_stop_payments` |
+| With a block interval of 200 ms, three lying sequencers delay a payment by 6.3 s, and with a flooding client by over 10 s. | `crates/simulator/tests/simulator/attacks.rs` |
+| On links of 20 Mbit/s, a burst delays later payments by about 20 s. | `stress/k45_repeated_block_replies_stop_slow_network` |
+| With slow disks and a short id window, every id of one submitter can expire. | `stress/k46_every_id_of_a_submitter_expires` |
 | Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
 | After most machines were paused for over 30 s, the cluster's time stays behind until `accept-clock`. | `crates/clock/tests/cluster.rs` |
 | A restarted gateway keeps a pruned id `pending` while any node is down. | `storage/restarted_gateway_keeps_pruned_id_pending` |
@@ -60,14 +63,18 @@ Each is read from the code unless it says otherwise.
 
 - A signing client that changes `key_namespace` pays its keys again.
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
-- A caller that leaves many large replies unread gets 500 for a submitted request.
+- A token that leaves many of its large replies unread gets 500 for a submitted request.
+- Beside 64 page readers or 100 resending backends, the payments' p99 was 23 to 171 ms, against a limit of 1.5 times 13 to 15. Only the full-scale test asserts it.
+- The cost of signed freshness rounds for packages' reads is not measured. An envelope that was sent before its token's revocation is resent after it.
 - Due holds are released at 110,000 a second, so over 1.1 million with one deadline stay open for over 10 s.
 - A verifier with a longer retention adds to a pruned history only if it answers within 1.1 s. A submission's `pending` does not name the awaited node.
 - A token of 0.1.0 is still sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
-- The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. A sequencer that lies about accepting keeps a gateway that reaches only it ready.
+- The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. A sequencer that follows the log and refuses every envelope keeps a gateway that reaches only it ready.
 
 **Nodes and tools**
 
+- A verifier that the quorum needs took 36 to over 48 s to fetch 6 MB at 4 Mbit/s, because several peers sent the same blocks. Seen on real processes.
+- Any reply with data postpones a state sync's retransmission by 1 s, so a liar can delay it for 10 s if the other requests were lost.
 - Syncs of over 1 s on between a third and two thirds of the stake stop the log.
 - With one archive and equal retentions, `history_at_risk` shows whenever the archive trails the pruning.
 - Moving a running feed's output to another file system can lose lines. A feed with a cursor of 0.2.0 repeated lines once beside an empty rotated file.
@@ -98,7 +105,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 
 ## The 5 s bound
 
-- Searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with a flooding client or with an outage of a quorum.
+- Without a block interval, searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with an outage of a quorum.
+- With a block interval and a flooding client, 3 of 8 seeds reach the timeout of 10 s, against at most 8.7 s before the fixes for slow links. That may be a regression.
 - The leader's predecessor can leave it blocks that count as evidence of censorship. A starved leader keeps its term, but is listed.
 - A leader that reports any envelope with old ids, even a final one, is not suspected for overrunning a short term. The verifiers still end the term. Read from the code.
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
