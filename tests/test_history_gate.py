@@ -69,6 +69,13 @@ def test_id_in_an_accepted_loss_is_unknown_instead_of_pending(lossy_cluster):
     end_height = max(cluster.fetch_status(name)["history_start_height"] for name in cluster.list_names("verifier"))
     cluster.run_command("accept-loss", f"--heights=1-{end_height}", "--force")
     wait_until(lambda: all(cluster.get_status(name).get("history_safe") for name in cluster.node_names), "it is read")
+
+    def has_read_loss(name):
+        reply = cluster.send_request("/v1/transfers/lookup", {"ids": [cluster.lost_payment["id"]]}, server=name)[1]
+        return reply["results"][0]["status"] == "unknown"
+
+    # A node is safe once its peers accept the loss, up to a second before it reads its own file.
+    wait_until(lambda: all(map(has_read_loss, cluster.node_names)), "every node has read it", 5)
     (result,) = cluster.submit_transfers(cluster.lost_payment)
     assert (result["status"], result.get("reason")) == ("unknown", "history_pruned")
 
