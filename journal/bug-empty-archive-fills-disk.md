@@ -11,5 +11,8 @@ as the paced copy.
 **Cost.** Its files have about 6 MB: with whole imports of 24 MB, the case still filled its disk of 90 MiB.
 That backfill runs at the speed of the archive, and stops while the archive fails.
 
+**The case was replaced.** It failed once on a loaded machine with 17 MiB of segments, and its control reached 84 of the 90 MiB: the journal
+alone takes 48 to 80 MiB. It now limits the segments to the 42 MiB that the smallest journal left, and gives the journal its own space.
+
 **Tests.** `tests/cases/storage/empty_archive_backfill_fills_disk.py`,
 `crates/storage/tests/storage/retention/last_copies.rs`.
