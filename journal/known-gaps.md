@@ -75,6 +75,7 @@ Each is read from the code unless it says otherwise.
 
 - A verifier that the quorum needs took 36 to over 48 s to fetch 6 MB at 4 Mbit/s, because several peers sent the same blocks. Seen on real processes.
 - Any reply with data postpones a state sync's retransmission by 1 s, so a liar can delay it for 10 s if the other requests were lost.
+- If verifiers reboot with slow clocks while others are down, the log can wait until the clocks are corrected.
 - Syncs of over 1 s on between a third and two thirds of the stake stop the log.
 - With one archive and equal retentions, `history_at_risk` shows whenever the archive trails the pruning.
 - Moving a running feed's output to another file system can lose lines. A feed with a cursor of 0.2.0 repeated lines once beside an empty rotated file.
@@ -166,6 +167,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The units' permissions are applied as directory modes, not through systemd.
 - `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
 - `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
+- A second reader found three recent tests weaker than they were. `clock/tests/cluster.rs` lost its scenario of a pause with two slow reboots, `last_copies.rs` its check of the
+  first height after the open, and `mock_cluster/history.rs` its paging and time limit with a silent verifier.
+- `test_read_isolation.py` and the test of successive wipes do not fail on 0.1.0 by the faults that they are meant to detect.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain although the last one passed.

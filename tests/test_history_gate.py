@@ -72,6 +72,7 @@ def test_id_in_an_accepted_loss_is_unknown_instead_of_pending(lossy_cluster):
 
     def has_read_loss(name):
         reply = cluster.send_request("/v1/transfers/lookup", {"ids": [cluster.lost_payment["id"]]}, server=name)[1]
+        assert reply["results"][0]["status"] in ("pending", "unknown"), name
         return reply["results"][0]["status"] == "unknown"
 
     # A node is safe once its peers accept the loss, up to a second before it reads its own file.

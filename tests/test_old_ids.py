@@ -97,6 +97,12 @@ def test_pruned_id_is_found_on_an_observer_and_unknown_without_one(cluster):
     prune_history(cluster, ["observer-0"], results[0]["height"])
     # `unknown` needs the answer of every node.
     path = f"/v1/transfers/{transfer['id']}"
+
+    def is_unknown(name):
+        status = cluster.send_request(path, server=name)[1].get("status")
+        assert status in ("unknown", "pending", 503), name
+        return status == "unknown"
+
     for name in cluster.node_names:
-        wait_until(lambda name=name: cluster.send_request(path, server=name)[1].get("status") == "unknown", name)
+        wait_until(lambda name=name: is_unknown(name), name)
     assert collect_answers(cluster, transfer) == {("unknown", "history_pruned")}

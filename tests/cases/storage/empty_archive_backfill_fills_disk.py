@@ -41,6 +41,10 @@ def find_faults():
         def count_segment_mib(name):
             return sum(path.stat().st_size for path in cluster.list_segments(name)) >> 20
 
+        def start_under_load():
+            cluster.start_all()
+            cluster.run_command("bench", "--rate=25000", "--duration=60s", "--no-stages")
+
         for name in cluster.verifiers + cluster.sequencers:
             cluster.write_settings(name, PRUNING_SETTINGS)
         cluster.start_all()
@@ -54,10 +58,8 @@ def find_faults():
         directory = cluster.get_data_directory(NODE)
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_MIB}m", "tmpfs", directory], check=True)
         try:
-            cluster.start_all()
             with ThreadPoolExecutor() as pool:
-                load = pool.submit(cluster.run_command, "bench", "--rate=25000", "--duration=60s", "--no-stages")
-                peak_mib = measure_peak_mib(directory / "segments", load)
+                peak_mib = measure_peak_mib(directory / "segments", pool.submit(start_under_load))
             error_lines = [line for line in cluster.read_log(NODE).splitlines() if "No space left" in line]
             exit_status, segment_mib = cluster.processes[NODE].poll(), count_segment_mib(NODE)
             archived_count = len(list(cluster.root.glob("archive/segments/*.segment")))
@@ -69,8 +71,11 @@ def find_faults():
             )
             if peak_mib > MAX_SEGMENT_MIB:
                 return [f"the segments took {peak_mib:.0f} MiB, expected at most {MAX_SEGMENT_MIB}"]
+            assert peak_mib > 0 and (IS_CONTROL or archived_count > 0), "the node stored or archived nothing"
             return (
-                [] if exit_status is None else [f"expired blocks filled the disk, and {NODE} exited with {exit_status}"]
+                []
+                if exit_status is None and not error_lines
+                else [f"expired blocks filled the disk, and {NODE} exited with {exit_status}"]
             )
         finally:
             subprocess.run(["umount", "--lazy", directory])
