@@ -256,7 +256,22 @@ fn copy_segments(source: &LogReader, directory: &Directory, completeness: Comple
         copy_intact_blocks(source, segment.range.get_heights(), directory)?;
         next_height = segment.range.last_height + 1;
     }
-    Ok(())
+    // The node may have sealed later blocks since the opening. A restore would include them, without their epoch proofs.
+    cut_segments(source, directory, source.get_final_height(), |name| directory.remove_file(name))
+}
+
+/// Ends the copied segments in `directory` at `last_height`. `discard_file` gets each file that reaches above it.
+fn cut_segments(
+    source: &LogReader,
+    directory: &Directory,
+    last_height: u64,
+    discard_file: impl Fn(&str) -> Result<()>,
+) -> Result<()> {
+    for range in list_segments(directory)?.current.into_iter().filter(|it| it.last_height > last_height) {
+        discard_file(&range.format_file_name())?;
+        copy_intact_blocks(source, range.first_height..=last_height, directory)?;
+    }
+    directory.sync()
 }
 
 fn copy_intact_blocks(source: &LogReader, heights: RangeInclusive<u64>, directory: &Directory) -> Result<()> {

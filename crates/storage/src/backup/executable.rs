@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 
 use attestlog_types::{Genesis, Header};
 
-use super::copy_intact_blocks;
-use crate::catalog::{HeldRange, coalesce_ranges, list_segments};
+use super::cut_segments;
+use crate::catalog::{HeldRange, coalesce_ranges};
 use crate::chain::Chain;
 use crate::error::Result;
 use crate::file_system::Directory;
@@ -40,12 +40,8 @@ pub(super) fn truncate_copy(
     let find_certificate = |height| source.read_certificate(height).transpose();
     let Some(certificate) = heights.rev().find_map(find_certificate).transpose()? else { return Ok(None) };
     let header = source.read_header(certificate.vote.height)?;
-    for range in list_segments(directory)?.current.into_iter().filter(|it| it.last_height > header.height) {
-        let name = range.format_file_name();
-        directory.rename_file(&name, &format!("{name}{QUARANTINE_SUFFIX}"))?;
-        copy_intact_blocks(source, range.first_height..=header.height, directory)?;
-    }
-    directory.sync()?;
+    let quarantine_file = |name: &str| directory.rename_file(name, &format!("{name}{QUARANTINE_SUFFIX}"));
+    cut_segments(source, directory, header.height, quarantine_file)?;
     let log = &source.log;
     log.state.write().chain = Chain::new(&log.genesis, Some(CertifiedHeader { header, certificate }));
     Ok(Some(header.height))

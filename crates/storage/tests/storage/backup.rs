@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use attestlog_storage::{
     BackupSummary, Completeness, CrashMode, DirectoryLock, Fault, File, FileSystem, MemoryFileSystem,
-    OpenMode, Result, StorageError, copy_log,
+    OpenMode, Result, StorageError, copy_log, create_backup,
 };
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::record::DiskCondition;
@@ -195,6 +195,33 @@ fn backup_is_whole_when_the_node_prunes_and_merges_at_any_point_of_it() {
         first_heights.push(summary.first_height);
     }
     assert!(first_heights.iter().any(|height| *height > 1), "the node pruned during no backup");
+}
+
+#[test]
+fn backup_restores_its_printed_height_when_the_node_seals_at_any_point_of_it() {
+    let original = Disk::new_sealed(20);
+    append_final_blocks(&mut original.open_store().unwrap(), 21..=23).unwrap();
+    let mut final_heights = Vec::new();
+    for (open_index, last_height) in (0..24).flat_map(|index| [(index, 26), (index, 90)]) {
+        let disk = original.copy();
+        let mut store = disk.open_store().unwrap();
+        let mut open_indexes = 0..;
+        let before_open = Mutex::new(move || {
+            if open_indexes.next() == Some(open_index) {
+                append_final_blocks(&mut store, 24..=last_height).unwrap();
+                run_maintenance(&store, 1_000).unwrap();
+            }
+        });
+        let file_system = Arc::new(ObservedFileSystem { inner: disk.file_system.clone(), before_open });
+        let backup =
+            create_backup(file_system, Path::new(DATA_DIRECTORY), Path::new("/backup"), get_genesis());
+        let final_height = backup.unwrap().final_height;
+        let restored_height = disk.copy_log("/backup", "/restored").unwrap().final_height;
+        assert_eq!(restored_height, final_height, "open_index {open_index}, last_height {last_height}");
+        assert_holds_blocks(&disk.open_archive("/restored").unwrap(), 1..=final_height);
+        final_heights.push(final_height);
+    }
+    assert!(final_heights.contains(&23) && final_heights.contains(&90), "{final_heights:?}");
 }
 
 #[test]
