@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import partial
-from itertools import islice
+from itertools import islice, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -39,8 +39,10 @@ def check_ids(record: Record) -> Report:
     report, window = Report(), IdWindow(load_genesis(record.directory))
     for header, block in read_blocks(record):
         window.start_block(header.timestamp_us)
-        for entry in block:
-            if (result := window.admit_id(entry.id)) != get_id_result(entry):
+        ends = [index + 1 for index, entry in enumerate(block) if entry.linked == "false" or index + 1 == len(block)]
+        results = (result for start, end in pairwise([0, *ends]) for result in window.admit_group(block[start:end]))
+        for entry, result in zip(block, results, strict=True):
+            if result != get_id_result(entry):
                 report.add_violation("exactly_once", f"{entry} must be {result or 'admitted'}")
         report.checked_counts["exactly_once"] += len(block)
     return report

@@ -1,6 +1,7 @@
 """Exported entries, the genesis state, and the rules of docs/ledger.md for ids."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -63,12 +64,17 @@ def get_id_result(entry: Entry) -> str:
     return result if result in ("duplicate", "out_of_window") else ""
 
 
+def get_id_time_ms(transfer_id: str) -> int:
+    return int(transfer_id[:8] + transfer_id[9:13], 16)
+
+
 class IdWindow:
     """The rules for ids. They depend on no balance and no other result, so they are checked apart."""
 
     def __init__(self, genesis: Json) -> None:
         self.window_before_ms: int = genesis["id_window_before_ms"]
         self.window_after_ms: int = genesis["id_window_after_ms"]
+        self.protocol_version: int = genesis.get("protocol_version", 2)
         self.time_ms = 0
         # Ids are kept for one to two window lengths. Any older id fails the window check first.
         self.recent_ids: set[str] = set()
@@ -80,8 +86,18 @@ class IdWindow:
         if self.time_ms - self.rotation_time_ms > self.window_before_ms + self.window_after_ms:
             self.older_ids, self.recent_ids, self.rotation_time_ms = self.recent_ids, set(), self.time_ms
 
+    def admit_group(self, group: Sequence[Entry]) -> list[str]:
+        if (
+            group[0].idempotency_key_hash
+            and self.protocol_version >= 3
+            and get_id_time_ms(group[0].id) > 0
+            and any(get_id_time_ms(entry.id) < self.time_ms - self.window_after_ms for entry in group)
+        ):
+            return ["out_of_window"] * len(group)
+        return [self.admit_id(entry.id) for entry in group]
+
     def admit_id(self, transfer_id: str) -> str:
-        id_time_ms = int(transfer_id[:8] + transfer_id[9:13], 16)
+        id_time_ms = get_id_time_ms(transfer_id)
         if not self.time_ms - self.window_after_ms <= id_time_ms <= self.time_ms + self.window_before_ms:
             return "out_of_window"
         if transfer_id in self.recent_ids or transfer_id in self.older_ids:

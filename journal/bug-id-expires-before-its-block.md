@@ -1,13 +1,17 @@
-# An id that expires on its way leaves its neighbors `linked_failed` (open)
+# An id that expired on its way left its neighbors `linked_failed`
 
 **Found by** a review of the fix for keyed groups with an expired id.
 
-**How it shows.** A keyed group is sent with current ids, and one expires before its block. The request pays under new ids and is answered rightly, but a lookup of
-another of the caller's ids says `rejected`.
+**How it showed.** A keyed group was sent with current ids, and one expired before its block. The request paid under new ids and was answered rightly, but a lookup of
+another of the caller's ids said `rejected`.
 
-**Cause.** The ledger gives every admitted id of a failed group an outcome.
+**Cause.** The ledger gave every admitted id of a failed group an outcome.
 
-**Why it is open.** A client cannot withdraw an envelope, so no margin closes the interval. Never sending the caller's ids would make them look up as `expired`, which
-denies as much. The ledger would have to leave those ids unused, but it remembers an id before it executes the group. Callers take each id from the result.
+**Fix.** From protocol version 3 on, every member of a keyed group with an expired id is `out_of_window`. That depends only on the block's time, so it precedes the
+remembering of ids, and sequencers do not count such ids as new. Clients stop waiting for them, and keep them in the next attempt. Key lookups are exempt.
 
-**Test.** `tests/cases/clients/id_expires_before_its_block.py`, which is expected to fail.
+**Cost.** A ledger rule. A package of 0.2.0 sees such a group as `pending` until its other ids have expired too.
+
+**Rejected.** No margin in the client closes the interval, since an envelope cannot be withdrawn. Refusing the whole envelope would keep the other groups of a signed one from paying.
+
+**Test.** `tests/cases/clients/id_expires_before_its_block.py`, `crates/ledger/tests/ledger/key_renewal.rs`, `id_whose_neighbor_expires_on_the_way_pays` in `crates/client/tests/mock_cluster/keys.rs`.

@@ -10,7 +10,7 @@
 answer `pending` if it is unbound. The gateway reads its permissions freshly before operations that need more than `transfer`.
 
 **Cost.** Freezes and limits wait for a fresh read. A keyed request whose signer lacks a permission is `pending`, and no longer `rejected`. A payment
-without a key within those 500 ms is still `rejected`, truthfully, and needs a new id.
+without a key within those 500 ms has [its own fix](bug-permission-loss-uses-id.md).
 
 **Test.** `tests/cases/guards/k21_permission_loss_window.py`. `crates/ledger/tests/ledger/key_renewal.rs`.
 

@@ -170,10 +170,12 @@ pub enum PendingCause {
     /// Proven, unlike the other causes. An envelope of another signer can still give the id an outcome.
     #[error("the envelope's signer is revoked, so only another signer can submit this id")]
     RevokedSigner,
-    #[error("the token was revoked while the operation waited to be signed")]
+    #[error("the token was revoked while the operation waited to be sent or for its receipt")]
     RevokedToken,
     #[error("the time of an id is in the future")]
     FutureId,
+    #[error("another id of the linked group has expired; repeat the request under the same idempotency key")]
+    ExpiredNeighbor,
     #[error("a lookup found neither the first outcome nor proof that the id has expired")]
     LookupInconclusive,
     #[error("the idempotency key has an outcome at position {position}, which no node has served yet")]

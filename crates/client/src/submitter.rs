@@ -240,7 +240,7 @@ impl Submitter {
         let _ = self.shared.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
     }
 
-    /// Stops signing and relaying for `origins`, also what is queued. That is reported as pending.
+    /// Stops signing, relaying and resending for `origins`, also what is queued. That is reported as pending.
     pub fn set_revoked_origins(&self, origins: BTreeSet<u64>) {
         *self.shared.revoked_origins.lock() = origins;
     }

@@ -8,11 +8,11 @@ mod schema;
 use attestlog_api::Problem;
 use attestlog_api::extract::{JsonRequest, check_item_count};
 use attestlog_api::json::Hex;
-use attestlog_client::generate_id;
+use attestlog_client::{Reader, generate_id};
 use attestlog_config::{Scope, TokenGrant};
 use attestlog_types::{
     AccountKind, Envelope, KeyHash, MAX_ENVELOPE_BYTES, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind,
-    Permissions,
+    Permissions, TransferId,
 };
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -45,7 +45,7 @@ impl TransferRequest {
         grant: &TokenGrant,
         header: KeyHeader,
         hint: FirstPackageHint,
-    ) -> Result<Vec<Operation>, Problem> {
+    ) -> Result<ParsedOperations, Problem> {
         hint.check_body(|| self.transfers.iter().all(OperationFields::has_first_package_fields))?;
         let converter = Converter::new("transfers", Some(Kind::Transfer), grant, header)?;
         converter.convert_items(&self.transfers)
@@ -65,8 +65,31 @@ impl JsonRequest for OperationRequest {
 }
 
 impl OperationRequest {
-    pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<Vec<Operation>, Problem> {
+    pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<ParsedOperations, Problem> {
         Converter::new("operations", None, grant, header)?.convert_items(&self.operations)
+    }
+}
+
+pub(crate) struct ParsedOperations {
+    operations: Vec<Operation>,
+    /// The members of keyed groups that came without an id.
+    missing_id_indexes: Vec<usize>,
+}
+
+impl ParsedOperations {
+    /// An id bounds the time in which its request can pay, so it must not come from this machine's wall clock.
+    pub async fn generate_missing_ids(mut self, reader: &Reader) -> Result<Vec<Operation>, Problem> {
+        if !self.missing_id_indexes.is_empty() {
+            reader.read_time_us().await.ok_or_else(|| {
+                Problem::unavailable(
+                    "cannot generate ids, because no quorum has told the gateway the time yet",
+                )
+            })?;
+            for index in self.missing_id_indexes {
+                self.operations[index].id = generate_id();
+            }
+        }
+        Ok(self.operations)
     }
 }
 
@@ -93,10 +116,10 @@ impl<'a> Converter<'a> {
         Ok(Self { array_name, route_kind, grant, request_key })
     }
 
-    fn convert_items(&self, items: &[OperationFields]) -> Result<Vec<Operation>, Problem> {
+    fn convert_items(&self, items: &[OperationFields]) -> Result<ParsedOperations, Problem> {
         check_item_count(self.array_name, items.len(), MAX_ENVELOPE_OPERATIONS)?;
         let mut operations: Vec<Operation> = Vec::with_capacity(items.len());
-        let mut is_group_keyed = false;
+        let (mut is_group_keyed, mut missing_id_indexes) = (false, Vec::new());
         for (index, item) in items.iter().enumerate() {
             let locate = |field: &str, problem: Problem| {
                 problem.with_field(format!("{}[{index}].{field}", self.array_name))
@@ -109,7 +132,8 @@ impl<'a> Converter<'a> {
             let idempotency_key =
                 self.resolve_key(item, is_first).map_err(|cause| refuse(("idempotency_key", cause)))?;
             is_group_keyed = if is_first { idempotency_key.is_some() } else { is_group_keyed };
-            let id = item.id.or_else(|| is_group_keyed.then(generate_id)).ok_or_else(|| {
+            missing_id_indexes.extend(item.id.is_none().then_some(index));
+            let id = item.id.or(is_group_keyed.then_some(TransferId::new(0, 0))).ok_or_else(|| {
                 refuse(("id", "missing field, which a group without an idempotency key requires".into()))
             })?;
             let operation = item.build_operation(kind, id).map_err(refuse)?;
@@ -118,7 +142,7 @@ impl<'a> Converter<'a> {
                 .map_err(|cause| refuse(("linked", cause.into())))?;
             operations.push(mark_operation(self.grant, Operation { linked, idempotency_key, ..operation }));
         }
-        Ok(operations)
+        Ok(ParsedOperations { operations, missing_id_indexes })
     }
 
     fn resolve_kind(&self, item: &OperationFields) -> Result<Kind, &'static str> {

@@ -1,4 +1,4 @@
-//! Keeps the gateway from signing operations that a token submitted before its revocation, and that still wait.
+//! Keeps the gateway from signing or resending operations that a token submitted before its revocation, and that still wait.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

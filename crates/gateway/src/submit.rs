@@ -27,8 +27,8 @@ use crate::GatewayHealth;
 use crate::metrics::Metrics;
 use crate::permissions::check_permissions;
 use crate::request::{
-    EnvelopeRequest, FirstPackageHint, KeyHeader, OperationRequest, TransferRequest, can_disclose,
-    check_receipt_count,
+    EnvelopeRequest, FirstPackageHint, KeyHeader, OperationRequest, ParsedOperations, TransferRequest,
+    can_disclose, check_receipt_count,
 };
 use admission::Admission;
 
@@ -192,9 +192,10 @@ impl SharedState {
     async fn sign_and_submit(
         self: Arc<Self>,
         grant: TokenGrant,
-        operations: Vec<Operation>,
+        operations: ParsedOperations,
         parameters: SubmitParameters,
     ) -> Result<Response, Problem> {
+        let operations = operations.generate_missing_ids(self.submitter.get_reader()).await?;
         let (is_old, with_receipts) = (self.is_old_retry(&operations), parameters.receipts.unwrap_or(false));
         let party = grant.origin;
         run_request(party, is_old, async move {

@@ -14,7 +14,7 @@ use crate::rules::{Authority, BlockContext, Interpreter, find_group_end};
 use crate::store::{NO_HINT, SlotHints, StateStore};
 use crate::table::Table;
 use crate::undo::{BlockUndo, TableUndo};
-use crate::{ExecutionError, ExecutionPath, Ledger, ReadError, Stage};
+use crate::{AdmittedTimes, ExecutionError, ExecutionPath, Ledger, ReadError, Stage};
 
 /// Operations whose cache misses overlap. A batch is extended to the end of its last linked group.
 const BATCH_SIZE: usize = 64;
@@ -80,13 +80,13 @@ impl Ledger {
         parent.registry.signers.list_authorities(body, authorities)?;
         results.clear();
         let (operations, is_tuned) = (body.get_operations(), path == ExecutionPath::Tuned);
-        let admitted_times = self.genesis.get_admitted_id_times(timestamp_us);
         hints.clear();
         hints.resize(operations.len(), [NO_HINT; 2]);
         if is_tuned {
             self.state.find_hints(operations, hints, self.config.get_pool());
         }
         let context = BlockContext::new(parent, format_version, timestamp_us);
+        let admitted_times = AdmittedTimes::new(&self.genesis, context.protocol_version, timestamp_us);
         let mut interpreter = Interpreter::begin_block(
             &mut self.state,
             parent.registry.clone(),
@@ -102,7 +102,13 @@ impl Ledger {
             if is_tuned {
                 interpreter.store.prefetch_records(batch, &hints[start..end]);
             }
-            self.ids.admit_ids(batch, context.first_position + start as u64, &admitted_times, path, results);
+            self.ids.admit_groups(
+                batch,
+                context.first_position + start as u64,
+                &admitted_times,
+                path,
+                results,
+            );
             if is_tuned {
                 interpreter.store.prefetch_keys_and_terms(batch, &hints[start..end]);
             }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use attestlog_types::{Block, Operation, ResultCode, TransferId};
+use attestlog_types::key_lookup::is_keyed_attempt;
+use attestlog_types::protocol_version::UNUSED_IDS_VERSION;
+use attestlog_types::{Block, Genesis, Operation, ResultCode, TransferId};
 
 use crate::ExecutionPath;
 use crate::id_bucket::{BUCKET_TIME_BITS, BucketKey, IdBucket, PagePool};
@@ -18,6 +20,39 @@ fn get_bucket_number(id: &TransferId) -> u64 {
 
 fn compute_key(id: &TransferId, hasher: &KeyedHasher) -> BucketKey {
     BucketKey::from_uuid(u128::from_be_bytes(*id.as_bytes()), hasher)
+}
+
+/// Decides which operations of one block are `out_of_window`.
+pub struct AdmittedTimes {
+    times_ms: RangeInclusive<u64>,
+    protocol_version: u16,
+}
+
+impl AdmittedTimes {
+    pub(crate) fn new(genesis: &Genesis, protocol_version: u16, timestamp_us: u64) -> Self {
+        Self { times_ms: genesis.get_admitted_id_times(timestamp_us), protocol_version }
+    }
+
+    /// Returns the id of each of `operations`, which are whole groups, or `None` if it is `out_of_window`.
+    pub fn iter_admitted_ids(self, operations: &[Operation]) -> impl Iterator<Item = Option<TransferId>> {
+        operations.split_inclusive(|operation| !operation.linked).flat_map(move |group| {
+            let (is_expired, times_ms) = (self.is_group_expired(group), self.times_ms.clone());
+            group
+                .iter()
+                .map(move |it| (!is_expired && times_ms.contains(&it.id.get_time_ms())).then_some(it.id))
+        })
+    }
+
+    /// The request of a keyed group goes on under replacement ids, and keeps those that are still valid.
+    fn is_group_expired(&self, group: &[Operation]) -> bool {
+        is_keyed_attempt(&group[0])
+            && self.protocol_version >= UNUSED_IDS_VERSION
+            && self.has_expired_id(group)
+    }
+
+    fn has_expired_id(&self, operations: &[Operation]) -> bool {
+        operations.iter().any(|operation| operation.id.get_time_ms() < *self.times_ms.start())
+    }
 }
 
 pub(crate) struct IdWindow {
@@ -37,8 +72,28 @@ impl IdWindow {
 
     /// Appends `OutOfWindow`, `Duplicate` or, for an id that is now remembered, `Committed` to `results`.
     ///
-    /// This can precede the rules, because an id is remembered whatever its outcome.
-    pub fn admit_ids(
+    /// This can precede the rules, because an id is remembered whatever its outcome. `operations` are whole groups.
+    pub fn admit_groups(
+        &mut self,
+        operations: &[Operation],
+        mut position: u64,
+        admitted: &AdmittedTimes,
+        path: ExecutionPath,
+        results: &mut Vec<ResultCode>,
+    ) {
+        if !admitted.has_expired_id(operations) {
+            return self.admit_ids(operations, position, &admitted.times_ms, path, results);
+        }
+        for group in operations.split_inclusive(|operation| !operation.linked) {
+            match admitted.is_group_expired(group) {
+                true => results.extend(std::iter::repeat_n(ResultCode::OutOfWindow, group.len())),
+                false => self.admit_ids(group, position, &admitted.times_ms, path, results),
+            }
+            position += group.len() as u64;
+        }
+    }
+
+    fn admit_ids(
         &mut self,
         operations: &[Operation],
         first_position: u64,

@@ -15,7 +15,7 @@ use crate::registry::Registry;
 use crate::rules::{list_expiries, list_expiring_slots};
 use crate::state::State;
 use crate::store::StateStore;
-use crate::{ExecutionError, ExecutionPath, LedgerConfig, SignerTable, run_concurrently};
+use crate::{AdmittedTimes, ExecutionError, ExecutionPath, LedgerConfig, SignerTable, run_concurrently};
 
 /// Hashing the contents of a smaller block takes less time than waking a thread.
 const MIN_CONCURRENT_ENTRY_COUNT: usize = 2048;
@@ -179,6 +179,16 @@ impl Ledger {
     /// Returns the position of the outcome of `id`, also in a speculative block, unless the id was released.
     pub fn find_id(&self, id: TransferId) -> Option<u64> {
         self.ids.find_position(&id)
+    }
+
+    /// Returns the times that a child of the tip with `timestamp_us` admits.
+    pub fn get_admitted_times(&self, timestamp_us: u64) -> AdmittedTimes {
+        AdmittedTimes::new(&self.genesis, self.get_protocol_version(), timestamp_us)
+    }
+
+    /// Returns the version whose rules apply to a child of the tip.
+    pub fn get_protocol_version(&self) -> u16 {
+        self.history.get_tip().registry.get_epoch_state().current.protocol_version
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {

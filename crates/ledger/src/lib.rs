@@ -49,11 +49,12 @@ pub use error::{ExecutionError, ReadError, StateError};
 #[cfg(feature = "fault-injection")]
 pub use fault::ExecutionFault;
 pub use history::{HeightPin, PROVABLE_FINAL_HEIGHTS};
+pub use id_window::AdmittedTimes;
 pub use keys::{RunBytes, RunStore};
 pub use ledger::Ledger;
 pub use rules::{preview_opening, preview_transfer};
 pub use signatures::{find_invalid_signatures, verify_block_signatures};
-pub use signer_table::SignerTable;
+pub use signer_table::{SignerTable, get_effective_permissions};
 pub use trace::ExecutionTrace;
 
 /// The number of account slots. Opening another account is rejected with `capacity_exceeded`.

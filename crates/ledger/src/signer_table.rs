@@ -15,6 +15,15 @@ pub(crate) fn is_active_administrator(signer: &Signer) -> bool {
     !signer.revoked && signer.permissions.contains(Permissions::ADMINISTER)
 }
 
+/// Returns what `signer` may do, before an operation's mask.
+pub fn get_effective_permissions(signer: &Signer) -> Permissions {
+    // A cluster of format 1 has no signer with the bit.
+    match signer.permissions.contains(Permissions::ADMINISTER) {
+        true => signer.permissions | Permissions::LIMITS,
+        false => signer.permissions,
+    }
+}
+
 /// The signers of one state. States share a table until a block changes it.
 #[derive(Clone, Debug, Default)]
 pub struct SignerTable {
@@ -72,11 +81,7 @@ impl SignerTable {
         authorities
             .resize(body.get_expiries().len(), Authority { signer: NO_SIGNER, permissions: Permissions(0) });
         for (envelope_index, span) in body.get_envelopes().iter().enumerate() {
-            let mut permissions = self.get_envelope_signer(body, envelope_index)?.permissions;
-            // A cluster of format 1 has no signer with the bit.
-            if permissions.contains(Permissions::ADMINISTER) {
-                permissions = permissions | Permissions::LIMITS;
-            }
+            let permissions = get_effective_permissions(self.get_envelope_signer(body, envelope_index)?);
             authorities.resize(span.operations.end, Authority { signer: span.signer, permissions });
         }
         Ok(())

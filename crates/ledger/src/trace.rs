@@ -13,7 +13,7 @@ use crate::overlay::Overlay;
 use crate::rules::{BlockContext, Interpreter, find_group_end, list_expiries};
 use crate::store::{CellReader, NO_HINT, StateStore};
 use crate::view::StateView;
-use crate::{ExecutionError, ExecutionPath, Ledger, ReadError};
+use crate::{AdmittedTimes, ExecutionError, ExecutionPath, Ledger, ReadError};
 
 const TRACE_DOMAIN: Domain = Domain::new("attestlog/1/trace");
 
@@ -54,11 +54,12 @@ impl Ledger {
         let (parent, header, body) = (view.get_version(), block.get_header(), block.get_body());
         let mut authorities = Vec::new();
         parent.registry.signers.list_authorities(body, &mut authorities)?;
-        let (operations, mut results) = (body.get_operations(), self.classify_ids(block));
+        let context = BlockContext::new(parent, header.version, header.timestamp_us);
+        let (operations, mut results) =
+            (body.get_operations(), self.classify_ids(block, context.protocol_version));
         let mut overlay =
             Overlay::new(&view).map_err(|_| ReadError::HeightNotRetained { height: parent.header.height })?;
         let due_expiries = list_expiries(&overlay, parent, header.timestamp_us);
-        let context = BlockContext::new(parent, header.version, header.timestamp_us);
         let mut interpreter = Interpreter::begin_block(
             &mut overlay,
             parent.registry.clone(),
@@ -120,23 +121,17 @@ impl Ledger {
         Ok(view)
     }
 
-    /// Returns what `IdWindow::admit_ids` would, if the block's parent were the tip.
-    fn classify_ids(&self, block: &Block) -> Vec<ResultCode> {
+    /// Returns what `IdWindow::admit_groups` would, if the block's parent were the tip.
+    fn classify_ids(&self, block: &Block, protocol_version: u16) -> Vec<ResultCode> {
         let header = block.get_header();
-        let admitted_times = self.genesis.get_admitted_id_times(header.timestamp_us);
+        let admitted_times = AdmittedTimes::new(&self.genesis, protocol_version, header.timestamp_us);
         let mut block_ids = BTreeSet::new();
-        let classify = |&Operation { id, .. }: &Operation| {
-            if !admitted_times.contains(&id.get_time_ms()) {
-                ResultCode::OutOfWindow
-            } else if self.find_id(id).is_some_and(|position| position < header.first_position)
-                || !block_ids.insert(id)
-            {
-                ResultCode::Duplicate
-            } else {
-                ResultCode::Committed
-            }
+        let classify = |id| {
+            let Some(id) = id else { return ResultCode::OutOfWindow };
+            let is_logged = self.find_id(id).is_some_and(|position| position < header.first_position);
+            if is_logged || !block_ids.insert(id) { ResultCode::Duplicate } else { ResultCode::Committed }
         };
-        block.get_body().get_operations().iter().map(classify).collect()
+        admitted_times.iter_admitted_ids(block.get_body().get_operations()).map(classify).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use attestlog_ledger::{Ledger, run_concurrently};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Block, Envelope, Hash, NodeIndex};
 
-use crate::admission::{has_new_id, iter_new_ids};
+use crate::admission::{find_unpermitted_groups, has_new_id, iter_new_ids};
 use crate::duplicate_filter::find_superseded_envelopes;
 use crate::intake::{BlockSpace, RecentBlock, verify_envelopes};
 use crate::{Executor, HashedEnvelope, Replica};
@@ -91,6 +91,7 @@ fn select_envelopes(
         signers.get_signer(hashed.envelope.get_signer()).is_some_and(|signer| !signer.revoked)
             && !request.quarantined_envelopes.contains(&hashed.hash)
             && has_new_id(ledger, request.timestamp_us, hashed.envelope.get_operations())
+            && find_unpermitted_groups(ledger, &hashed.envelope).is_none()
     });
     let (mut origins, mut included): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
     let list_new_ids = |operations| iter_new_ids(ledger, request.timestamp_us, operations);

@@ -35,6 +35,11 @@ impl KeyLookup {
     }
 }
 
+/// Returns whether the group that begins with `first` has a key, and is not meant to look it up.
+pub fn is_keyed_attempt(first: &Operation) -> bool {
+    first.idempotency_key.is_some() && first.id.get_time_ms() != 0
+}
+
 /// Returns whether `group` is exactly what [`KeyLookup::create_group`] builds.
 pub fn is_key_lookup(group: &[Operation]) -> bool {
     group.first().and_then(KeyLookup::from_first_member).is_some_and(|lookup| {

@@ -11,6 +11,8 @@ const LATEST_VERSION: u16 = 3;
 const MIN_VERSION: u16 = 2;
 /// From this version on, a key lookup can renew its key, and a permission that the signer lacks binds no key.
 pub const KEY_RENEWAL_VERSION: u16 = 3;
+/// From this version on, neither an expired neighbor in a keyed group nor a gateway's missing permission uses up an id.
+pub const UNUSED_IDS_VERSION: u16 = 3;
 /// From this version on, every verifier signs its commit height, and a caller with only URLs requires that.
 pub const SIGNED_FRESHNESS_VERSION: u16 = 3;
 

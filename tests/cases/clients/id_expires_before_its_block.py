@@ -11,8 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from clients_support import generate_id, send_request, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
-
 
 def find_faults():
     with start_cluster("--id-window-after=8s") as status, ThreadPoolExecutor() as pool:

@@ -175,16 +175,21 @@ impl Status {
 pub(super) async fn get_status(
     _: MonitorAccess,
     State(state): State<ApiState>,
-    QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
+    QueryParameters(parameters): QueryParameters<ReadParameters>,
 ) -> Result<Json<Status>, Problem> {
-    let min_height = resolve_min_height(&state, min_height.or(Some(0)), fresh).await?;
-    if min_height > 0 {
-        // `Query::Status` does not wait.
-        read_finality(&state, min_height, BlockSelector::Latest).await?;
-    }
+    let min_height = wait_for_requested_height(&state, parameters).await?;
     let reply = state.get_service().run_query(min_height, Query::Status).await?;
     let Answer::Status(status) = reply.answer else { return Err(make_mismatch_error().into()) };
     Ok(Json(Status::new(&state.get_service().get_epochs(), *status)))
+}
+
+/// A node answers `Query::Status` and `Query::Reports` at any height, since they matter most when it is not ready.
+async fn wait_for_requested_height(state: &ApiState, parameters: ReadParameters) -> Result<u64, Problem> {
+    let min_height = resolve_min_height(state, parameters.min_height.or(Some(0)), parameters.fresh).await?;
+    if min_height > 0 {
+        read_finality(state, min_height, BlockSelector::Latest).await?;
+    }
+    Ok(min_height)
 }
 
 /// The genesis file. Compare its cluster id with one obtained out of band before trusting it.
@@ -208,9 +213,9 @@ pub(super) struct Reports {
 pub(super) async fn get_reports(
     _: ReadAccess,
     State(state): State<ApiState>,
-    QueryParameters(ReadParameters { min_height, fresh }): QueryParameters<ReadParameters>,
+    QueryParameters(parameters): QueryParameters<ReadParameters>,
 ) -> Result<Json<Reports>, Problem> {
-    let min_height = resolve_min_height(&state, min_height.or(Some(0)), fresh).await?;
+    let min_height = wait_for_requested_height(&state, parameters).await?;
     let reply = state.get_service().run_query(min_height, Query::Reports).await?;
     let Answer::Reports(reports) = reply.answer else { return Err(make_mismatch_error().into()) };
     let reports = (reports.iter().map(|report| serde_json::from_str(report)).collect::<Result<_, _>>())

@@ -12,6 +12,7 @@ use super::lookup::LookupItem;
 use super::server::Server;
 use super::verifier::is_blocking_set;
 use super::{ProofVerifier, Shared};
+use crate::submitter::keyed::request::is_attempt_expired;
 use crate::submitter::{reconcile_group, reconcile_ids};
 use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_unix_time_us};
 
@@ -86,6 +87,10 @@ impl Member {
 }
 
 const PENDING: Outcome = Outcome::Pending(PendingCause::NoReceipt);
+
+fn is_open(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Pending(cause) if *cause != PendingCause::ExpiredNeighbor)
+}
 
 pub(super) struct Collector<'a> {
     shared: &'a Shared,
@@ -203,7 +208,19 @@ impl<'a> Collector<'a> {
                 let group = members.iter().filter_map(|member| member.item.get_operation().copied());
                 reconcile_partial_group(&Vec::from_iter(group), outcomes, self.is_submission);
             }
-            outcomes.iter().any(|outcome| matches!(outcome, Outcome::Pending(_)))
+            if let Some(first) = members[0].item.get_operation()
+                && self.is_submission
+                && is_attempt_expired(first, outcomes.iter())
+            {
+                let (genesis, now_us) =
+                    (self.shared.trust.verifier.get_genesis(), self.shared.clock.get_time_us());
+                for (member, outcome) in members.iter().zip(&mut *outcomes) {
+                    if is_open(outcome) && now_us <= *genesis.get_id_window_us(&member.item.get_id()).end() {
+                        *outcome = Outcome::Pending(PendingCause::ExpiredNeighbor);
+                    }
+                }
+            }
+            outcomes.iter().any(is_open)
         });
     }
 

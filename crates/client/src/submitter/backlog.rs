@@ -47,7 +47,8 @@ impl WaitingPart {
 
 pub(super) enum Batch {
     Unsigned(Vec<Operation>),
-    Signed(Envelope),
+    /// With the origin that relays it.
+    Signed(Envelope, u64),
 }
 
 /// Has a queue for each origin. The one that has sent the least weight goes next, so that one token of a gateway delays
@@ -181,7 +182,7 @@ impl Backlog {
             }
             let (part, content) = self.pop_operations(origin, count, (index, now));
             match content {
-                Content::Signed(envelope, _) => return (Batch::Signed(envelope), vec![part]),
+                Content::Signed(envelope, origin) => return (Batch::Signed(envelope, origin), vec![part]),
                 Content::Unsigned(content) => operations.extend_from_slice(&content[part.range.clone()]),
             }
             push_part(&mut parts, part);
@@ -236,7 +237,7 @@ mod tests {
             let (batch, parts) = backlog.take_batch(0, backlog.find_demand().unwrap().max_weight, now);
             for part in parts {
                 *shares.entry(contents[part.submission_id as usize].get_origin(0)).or_default() +=
-                    if let Batch::Signed(envelope) = &batch {
+                    if let Batch::Signed(envelope, _) = &batch {
                         envelope.get_weight()
                     } else {
                         part.range.len()

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use attestlog_types::Operation;
 
-use super::keyed::request::is_decided_by_key;
+use super::keyed::request::{is_attempt_expired, is_decided_by_key};
 use crate::{Outcome, Receipt};
 
 /// Holds the outcomes of each linked group until every member has one.
@@ -44,6 +44,14 @@ impl GroupCollector {
             reconcile_group(&operations[start..start + outcomes.len()], &mut outcomes);
             (start..).zip(outcomes).for_each(|(index, outcome)| report(index, outcome));
         }
+    }
+
+    /// Returns whether the group that holds `index` is open, and [`is_attempt_expired`].
+    pub fn has_expired_neighbor(&self, operations: &[Operation], index: usize) -> bool {
+        self.groups.range(..=index).next_back().is_some_and(|(&start, group)| {
+            index < start + group.outcomes.len()
+                && is_attempt_expired(&operations[start], group.outcomes.iter().flatten())
+        })
     }
 
     /// Returns the key of the group that holds `index`.

@@ -236,7 +236,7 @@ impl Recovery {
         let LookupReport { request, results, revoked_signers } = report;
         self.lanes.entry(request.lane).and_modify(|lane| lane.running_count -= 1);
         self.lanes.retain(|_, lane| lane.running_count > 0 || !lane.queued.is_empty());
-        let mut slow_submissions = BTreeSet::new();
+        let (mut slow_submissions, mut unused_members) = (BTreeSet::new(), Vec::new());
         for (Origin { submission_id, index, suspected_signer }, result) in
             request.origins.into_iter().zip(results)
         {
@@ -250,10 +250,18 @@ impl Recovery {
                 {
                     slow_submissions.insert(submission_id);
                 }
+                if matches!(result, LookupResult::Pending)
+                    && classify_timing(&self.genesis, now.wall_us, std::iter::once(operation)) != Timing::Past
+                {
+                    unused_members.push((submission_id, index));
+                }
                 if let Some(outcome) = Outcome::from_lookup(operation, result).or(revocation) {
                     submission.resolve_operation(index, outcome);
                 }
             });
+        }
+        for (submission_id, index) in unused_members {
+            submissions.update(submission_id, |submission| submission.handle_unused_id(index));
         }
         let mut resolved_envelopes = Vec::new();
         for mut lookup in request.lookups {

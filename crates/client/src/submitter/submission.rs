@@ -90,6 +90,13 @@ impl Submission {
         self.groups.add_outcome(self.content.get_operations(), index, outcome, &mut self.on_outcome);
     }
 
+    /// Takes a lookup's finding that the id at `index` has no outcome yet.
+    pub fn handle_unused_id(&mut self, index: usize) {
+        if self.groups.has_expired_neighbor(self.content.get_operations(), index) {
+            self.resolve_operation(index, Outcome::Pending(PendingCause::ExpiredNeighbor));
+        }
+    }
+
     pub fn iter_unresolved(&self, range: Range<usize>) -> impl Iterator<Item = (usize, &Operation)> {
         range
             .filter(|index| !self.is_resolved[*index])

@@ -1,11 +1,13 @@
 //! Submissions while sequencers hand over, crash, pause and lie.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use attestlog_client::{Outcome, PendingCause, SubmitterConfig};
 use attestlog_types::testing::build_unexecuted_block;
 use attestlog_types::wire::{Refusal, ServerMessage};
-use attestlog_types::{Envelope, FinalityProof, NodeIndex, Phase, ResultCode, Vote};
+use attestlog_types::{Envelope, FinalityProof, NodeIndex, Operation, Phase, ResultCode, Vote};
 
 use crate::chain::Chain;
 use crate::cluster::*;
@@ -175,4 +177,62 @@ async fn forged_receipts_are_not_believed() {
     for forgery in [changed_result, other_transfer, no_finality, minority_certificate, lock_certificate] {
         assert_eq!(submit_across_handover(u64::MAX, forgery, |_| {}).await, "insufficient_funds");
     }
+}
+
+#[tokio::test]
+async fn group_that_lacks_a_permission_delays_no_other_and_pays_after_the_repair() {
+    let (cluster, is_repaired) = (MockCluster::start(), Arc::new(AtomicBool::new(false)));
+    let transfers = vec![create_transfer(1), create_transfer(2), create_transfer(3)];
+    for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+        let is_repaired = is_repaired.clone();
+        cluster.set_submit_handler(sequencer, move |chain, request_id, envelope| {
+            let is_affected = Vec::from_iter(envelope.get_operations().iter().map(|it| it.amount == 2));
+            match is_affected.contains(&true) && !is_repaired.load(Ordering::Relaxed) {
+                true => create_refusal(request_id, Refusal::MissingPermission { is_affected }),
+                false => chain.include_envelope(request_id, envelope),
+            }
+        });
+    }
+    let count_commits = || Vec::from_iter(transfers.iter().map(|it| cluster.count_commits(it.id)));
+    let submitter = cluster.start_submitter().await;
+    let (outcomes, ()) = tokio::join!(submitter.submit(transfers.clone()), async {
+        wait_until(|| count_commits() == [1, 0, 1]).await;
+        is_repaired.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(describe_outcomes(&outcomes.unwrap()), ["committed"; 3]);
+    assert_eq!(count_commits(), [1; 3]);
+}
+
+#[tokio::test]
+async fn envelope_is_not_resent_with_the_operations_of_a_revoked_origin() {
+    let cluster = MockCluster::start();
+    for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+        cluster.set_submit_handler(sequencer, |_, _, _| Vec::new());
+    }
+    let submitter = cluster.start_submitter().await;
+    let [revoked, valid, relayed] = [7, 8, 0].map(|origin| Operation { origin, ..create_transfer(5) });
+    let (relay, envelope) = (submitter.with_relay_origin(7), cluster.keys.sign_envelope(vec![relayed]));
+    let withdraw = async {
+        let (revoked, relayed, ()) =
+            tokio::join!(submitter.submit(vec![revoked]), relay.submit_envelope(envelope), async {
+                wait_until(|| submitter.get_statistics().operation_count == 3).await;
+                submitter.set_revoked_origins([7].into());
+                cluster.set_accepting(SECOND_SEQUENCER, true);
+            });
+        for outcomes in [revoked.unwrap(), relayed.unwrap()] {
+            assert!(matches!(outcomes[..], [Outcome::Pending(PendingCause::RevokedToken)]), "{outcomes:?}");
+        }
+        // The restart makes the submitter resend what it still routes.
+        for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+            cluster.restart_node(sequencer);
+            cluster.set_submit_handler(sequencer, move |chain, request_id, envelope| {
+                match envelope.get_operations() == [valid] {
+                    true => chain.include_envelope(request_id, envelope),
+                    false => Vec::new(),
+                }
+            });
+        }
+    };
+    let (outcomes, ()) = tokio::join!(submitter.submit(vec![valid]), withdraw);
+    assert_eq!(describe_outcomes(&outcomes.unwrap()), ["committed"]);
 }

@@ -293,3 +293,20 @@ async fn keyed_call_holds_its_capacity_until_it_has_its_outcomes() {
     assert_eq!(describe_outcomes(&outcomes.unwrap()), ["committed"; 2]);
     assert_eq!(submitter.get_in_flight_count(), 0);
 }
+
+#[tokio::test]
+async fn id_whose_neighbor_expires_on_the_way_pays() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().end_epoch(|config| config.protocol_version = 3);
+    let group = vec![add_key(link(create_dated_transfer(-30_000))), create_transfer(1)];
+    let late_time_us = group[0].id.get_time_ms() * 1000 + 61_000_000;
+    for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+        cluster.set_submit_handler(sequencer, move |chain, request_id, envelope| {
+            chain.append_block_at(late_time_us, &[envelope]);
+            chain.create_receipt_messages(request_id)
+        });
+    }
+    let outcomes = cluster.start_submitter().await.submit(group.clone()).await.unwrap();
+    assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
+    assert_eq!([cluster.count_commits(group[1].id), count_payments(&cluster)], [1, 2]);
+}

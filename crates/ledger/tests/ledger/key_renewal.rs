@@ -114,3 +114,24 @@ fn permission_that_only_the_signer_lacks_binds_no_key_from_version_3_on() {
         assert_eq!(count_keys(&fixture.base), 1);
     }
 }
+
+#[test]
+fn expired_id_leaves_the_other_ids_of_its_keyed_group_unused_from_version_3_on() {
+    for (protocol_version, has_key, expected) in [
+        (2, true, [LinkedFailed, Duplicate]),
+        (3, false, [LinkedFailed, Duplicate]),
+        (3, true, [OutOfWindow, Committed]),
+    ] {
+        let mut fixture = EpochFixture::new();
+        fixture.change_config(|config| config.protocol_version = protocol_version);
+        let fixture = &mut fixture.base;
+        let [first, valid, unrelated] = [0; 3].map(|_| fixture.create_transfer(1, 2, 1));
+        let first = Operation { linked: true, idempotency_key: has_key.then(|| create_key(0)), ..first };
+        let expired = Operation { id: TransferId::new(fixture.time_ms - HOUR_MS, 0), ..first };
+        let results = fixture.execute_operations(OPERATOR, &[expired, valid, unrelated]);
+        assert_eq!(results, [OutOfWindow, expected[0], Committed], "version {protocol_version}");
+        let position = fixture.ledger.get_tip().get_end_position() - 1;
+        assert_eq!(fixture.ledger.find_id(unrelated.id), Some(position));
+        assert_eq!(fixture.execute_operations(OPERATOR, &[first, valid])[1], expected[1]);
+    }
+}

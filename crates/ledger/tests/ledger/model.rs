@@ -184,6 +184,16 @@ impl Model {
         context: Context,
     ) -> Vec<(ResultCode, Option<Effect>)> {
         let (Context { time_ms, signer, .. }, position) = (context, self.next_position);
+        let (protocol_version, previous_keys) =
+            (self.get_epoch_state(genesis).current.protocol_version, self.keys.clone());
+        if protocol_version >= 3
+            && group[0].idempotency_key.is_some()
+            && group[0].id.get_time_ms() > 0
+            && group.iter().any(|it| it.id.get_time_ms() + u64::from(genesis.id_window_after_ms) < time_ms)
+        {
+            self.next_position += group.len() as u64;
+            return vec![(OutOfWindow, None); group.len()];
+        }
         let id_results: Vec<_> =
             group.iter().map(|operation| self.check_id(genesis, time_ms, operation.id)).collect();
         let fail_group = |outcome| {
@@ -192,8 +202,6 @@ impl Model {
                 .map(|result| result.map_or(outcome, |result| (result, None)))
                 .collect::<Vec<_>>()
         };
-        let (protocol_version, previous_keys) =
-            (self.get_epoch_state(genesis).current.protocol_version, self.keys.clone());
         if let Some(key) = group[0].idempotency_key {
             let prefix = key.0[..12].try_into().unwrap();
             let queue = self.keys.iter().skip(self.first_key);

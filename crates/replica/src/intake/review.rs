@@ -11,7 +11,7 @@ use attestlog_types::wire::Refusal;
 use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US, PRIORITY_SHARE_COUNT};
 use super::{HashedEnvelope, Intake, RecentBlock};
 use crate::Executor;
-use crate::admission::check_ids;
+use crate::admission::{check_ids, find_unpermitted_groups};
 
 /// Bounds the list while the executor does not run. A search reviews an omitted envelope once it is in the stream.
 const MAX_UNREVIEWED_ENVELOPES: usize = 1 << 16;
@@ -132,6 +132,9 @@ impl Executor {
                 EnvelopeState::Unfinalized => None,
                 _ if signer.is_some_and(|signer| signer.revoked) => Some(Refusal::RevokedSigner),
                 _ if search.quarantined_envelopes.contains(&hashed.hash) => Some(Refusal::Quarantined),
+                _ if let Some(is_affected) = find_unpermitted_groups(ledger, &hashed.envelope) => {
+                    Some(Refusal::MissingPermission { is_affected })
+                }
                 // Without a backlog a block has room for duplicates, and returning them would only add latency.
                 _ if is_backlogged => {
                     (self.duplicate_filter.find_duplicates(&hashed, |id| ledger.find_id(id).is_some()))

@@ -73,6 +73,14 @@ impl OperationArguments {
             key.as_ref().map(|key| KeyHash::for_submission(key_namespace, key)).transpose()?;
         let reader = self.submit.cluster.create_reader()?;
         let submitter = self.submit.start_submitter(&reader).await?;
+        // An id from a wrong wall clock would make a new keyed request too old to pay.
+        let deadline = tokio::time::Instant::now() + submitter.get_config().timeout;
+        while self.id.is_none() && key.is_some() && reader.find_time_us().is_none() {
+            if tokio::time::Instant::now() >= deadline {
+                bail!("nothing was submitted, because no quorum of verifiers has told the cluster's time");
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
         let id = self.id.unwrap_or_else(generate_id);
         let retry_advice = match idempotency_key {
             Some(_) => "repeat the command, whose idempotency key cannot act twice".to_owned(),

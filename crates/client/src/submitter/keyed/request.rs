@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::mem;
 
 use attestlog_types::epoch::EpochLimits;
-use attestlog_types::key_lookup::KeyLookup;
+use attestlog_types::key_lookup::{KeyLookup, is_keyed_attempt};
 use attestlog_types::{Action, Effect, Genesis, Operation, ResultCode, TransferId};
 
 use super::decision::{Decision, IdState, KeyState, select_decision};
@@ -40,6 +40,8 @@ pub(crate) struct KeyedRequest<'a> {
     ids: IdState,
     /// Whether the ids that were current at the start have been submitted.
     has_sent_current_ids: bool,
+    /// The ids that the last attempt left unused, because another of its ids had expired.
+    unused_ids: HashSet<TransferId>,
     /// The cause of the last rejection that may have left the key unbound.
     refusal: Option<PendingCause>,
     /// The time of the oldest block that holds a member of the last attempt with its own content. `None` if an id is
@@ -62,6 +64,7 @@ impl<'a> KeyedRequest<'a> {
             start_time_us: now_us,
             ids: IdState::Current,
             has_sent_current_ids: false,
+            unused_ids: HashSet::new(),
             refusal: None,
             logged_time_us: None,
         };
@@ -77,7 +80,10 @@ impl<'a> KeyedRequest<'a> {
             return Step::Accept;
         }
         let key = find_first_position(outcomes).map_or(KeyState::Unread, KeyState::Bound);
-        let is_undecided = |outcome: &&Outcome| matches!(outcome, Outcome::Pending(cause) if *cause != PendingCause::FutureId);
+        let is_undecided = |outcome: &&Outcome| matches!(outcome, Outcome::Pending(cause) if !matches!(cause, PendingCause::FutureId | PendingCause::ExpiredNeighbor));
+        let members = self.group.iter().zip(outcomes);
+        let unused = members.filter(|(_, it)| matches!(it, Outcome::Pending(PendingCause::ExpiredNeighbor)));
+        self.unused_ids = unused.map(|(member, _)| member.id).collect();
         let has_foreign_id = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Conflict(_)));
         let own_receipts = iter_own_receipts(outcomes).filter(|_| !has_foreign_id);
         self.logged_time_us = own_receipts.map(|it| it.get_header().timestamp_us).min();
@@ -205,14 +211,16 @@ impl<'a> KeyedRequest<'a> {
         self.group.iter().map(convert_member).collect()
     }
 
-    /// An unsent current id stays, since only the ledger can show that it has not paid. A capture or void of the
+    /// An unsent or unused current id stays, since only the ledger can show that it has not paid. A capture or void of the
     /// group's own hold stays only with that hold, because its content would change.
     fn replace_ids(&mut self, time_ms: u64) -> Vec<Operation> {
         let (may_keep_ids, mut replaced_ids) =
             (!mem::replace(&mut self.has_sent_current_ids, true), HashSet::new());
         let ids = self.group.iter().map(|member| {
             let is_current = matches!(self.get_start_timing(member), Timing::Current(_));
-            if may_keep_ids && is_current && get_hold_id(member).is_none_or(|id| !replaced_ids.contains(&id))
+            if (may_keep_ids || self.unused_ids.contains(&member.id))
+                && is_current
+                && get_hold_id(member).is_none_or(|id| !replaced_ids.contains(&id))
             {
                 return member.id;
             }
@@ -256,6 +264,16 @@ impl ReplacementTimes {
         let last_id_ms = times_ms().min().expect("a group has a member") + max_offset_ms;
         Self { first_id_ms, last_id_ms, last_block_ms: last_id_ms + i64::from(genesis.id_window_after_ms) }
     }
+}
+
+/// Returns whether the group that begins with `first` has a key, and an id that no block admits any more. The ledger
+/// then gives its other ids no outcome, so it is of no use to wait for those.
+pub(crate) fn is_attempt_expired<'a>(
+    first: &Operation,
+    mut outcomes: impl Iterator<Item = &'a Outcome>,
+) -> bool {
+    is_keyed_attempt(first)
+        && outcomes.any(|outcome| matches!(outcome, Outcome::Expired | Outcome::Unknown(_)))
 }
 
 /// Returns whether the outcomes of an attempt hold for its key.
