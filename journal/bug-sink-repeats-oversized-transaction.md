@@ -6,6 +6,10 @@
 
 **Cause:** Both the size and the timeout were fixed.
 
-**Fix:** The size falls to a quarter after a timeout, and doubles after a quick commit. One block is still never split.
+**Fix:** The size falls to a quarter after a timeout, and doubles after a quick commit. The first fix never split a block, so one that took over
+15 s still stopped the sink. Such a block is now stored in parts. The cursor stays at its parent, and a new column `split_block` holds its hash,
+so that a restore that replaces it is noticed.
 
-**Test:** `tests/cases/reports/sink_repeats_oversized_transaction.py`.
+**Cost:** The table can then end inside a block, and a sink of 0.2.0 fails on the primary key there.
+
+**Test:** `tests/cases/reports/sink_repeats_oversized_transaction.py`, `tests/test_tools_sink_parts.py`.

@@ -6,8 +6,11 @@
 
 **Cause:** Each connection resolved `--from` anew.
 
-**Fix:** The process keeps the table's first position, and creates it there again.
+**Fix:** The process keeps the table's first position, and creates it there again. A process that also restarted still skipped the
+entries, so the position is stored in `sink-starts/` of the cluster directory, with PostgreSQL's timeline. A table that is missing on
+another timeline was lost, and one on the same timeline was dropped on purpose.
 
-**Cost:** A process that also restarts knows nothing of the lost table; a numeric `--from` covers that.
+**Cost:** Without a writable, persistent directory, or after a failover to a logical replica, only a numeric `--from` covers a restart. A server
+that hides its timeline makes a dropped table start at its earlier position.
 
-**Test:** `tests/cases/connectors/sink_restarts_from_now_after_failover.py`.
+**Test:** `tests/cases/connectors/sink_restarts_from_now_after_failover.py`, `test_dropped_table_starts_at_the_new_present`.

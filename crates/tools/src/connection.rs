@@ -57,6 +57,10 @@ pub struct ClusterReadArguments {
 }
 
 impl ClusterReadArguments {
+    pub fn get_directory(&self) -> &Path {
+        &self.cluster.dir
+    }
+
     pub fn read_genesis_accounts(&self, genesis: &Genesis) -> Result<GenesisAccounts> {
         ClusterDirectory::open(&self.cluster.dir)?.read_genesis_accounts(genesis)
     }

@@ -1,9 +1,11 @@
-"""A running sink must store again every entry that a database failover has lost, or stop.
+"""A sink must store again every entry that a database failover has lost, or stop.
 
 The sink runs with `--from now`. The trigger is that the promoted standby was cut off before the table was created.
-With `--control` it is cut off just afterwards. Either way it lacks the first three entries.
+With `--control` it is cut off just afterwards. Either way it lacks the first three entries. In a second scenario
+the sink restarts during the failover.
 """
 
+import contextlib
 import glob
 import os
 import shutil
@@ -16,6 +18,7 @@ from connectors_support import start_cluster, start_command, submit_transfer
 REQUIREMENTS = ["root", "postgres"]
 PORTS = {"primary": BASE_PORT + 90, "standby": BASE_PORT + 91}
 DATABASE_URL = "postgresql://postgres@" + ",".join(f"127.0.0.1:{port}" for port in PORTS.values()) + "/postgres"
+SINK_ARGUMENTS = ["sink", "--from=now", f"--database={DATABASE_URL}"]
 
 
 def run_postgres(directory, program, *arguments, check=True):
@@ -36,7 +39,7 @@ def read_table(directory, name):
     return list(map(int, result.stdout.split())) if result.returncode == 0 else None
 
 
-def run_failover(directory):
+def run_failover(directory, restarts_sink):
     def copy_primary():
         run_postgres(
             directory,
@@ -53,15 +56,20 @@ def run_failover(directory):
     start_server(directory, "primary")
     if not IS_CONTROL:
         copy_primary()
-    with start_command("sink", "--from=now", f"--database={DATABASE_URL}") as sink:
+    with contextlib.ExitStack() as stack:
+        sink = stack.enter_context(start_command(*SINK_ARGUMENTS))
         wait_until(lambda: read_table(directory, "primary") == [], 30, "the table exists")
         if IS_CONTROL:
             copy_primary()
         expected_positions = [submit_transfer(1)["position"] for _ in range(3)]
         wait_until(lambda: read_table(directory, "primary") == expected_positions, 30, "the primary has the entries")
         run_postgres(directory, "pg_ctl", "stop", "-Dprimary", "-mimmediate")
+        if restarts_sink:
+            stack.close()
         start_server(directory, "standby")
         run_postgres(directory, "pg_ctl", "promote", "-Dstandby")
+        if restarts_sink:
+            sink = stack.enter_context(start_command(*SINK_ARGUMENTS))
         wait_until(lambda: sink.poll() or read_table(directory, "standby") is not None, 30, "the standby has the table")
         expected_positions.append(submit_transfer(1)["position"])
         wait_until(
@@ -75,15 +83,20 @@ def run_failover(directory):
         return [f"the sink is running, and the table has the positions {positions}, expected {expected_positions}"]
 
 
-def find_faults():
-    with start_cluster(), tempfile.TemporaryDirectory() as directory:
+def run_scenario(restarts_sink):
+    with tempfile.TemporaryDirectory() as directory:
         if os.geteuid() == 0:
             shutil.chown(directory, "postgres")
         try:
-            return run_failover(directory)
+            return run_failover(directory, restarts_sink)
         finally:
             for name in PORTS:
                 run_postgres(directory, "pg_ctl", "stop", "-D", name, "-mimmediate", check=False)
+
+
+def find_faults():
+    with start_cluster():
+        return run_scenario(restarts_sink=False) + run_scenario(restarts_sink=True)
 
 
 if __name__ == "__main__":

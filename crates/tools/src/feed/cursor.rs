@@ -38,7 +38,8 @@ pub struct Cursor {
     pub time_us: u64,
     /// The output's creation time, which distinguishes it from a later file with the same inode number.
     pub birth_us: Option<u64>,
-    /// When the output was last empty, by the file system's clock. No older file is its copy.
+    /// When the output was last empty, by the file system's clock. No older file is its copy. 0 if release 0.2.0
+    /// began the output.
     #[serde(default)]
     pub start_us: u64,
     /// False once the feed has stopped with its output intact and synced.
@@ -47,6 +48,9 @@ pub struct Cursor {
     /// Whether `--resume-from` chose `first`. An option that stays on the command line must not apply again.
     #[serde(default)]
     pub is_chosen: bool,
+    /// Whether the output was deleted after a program had read it without its last write.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_moved: bool,
 }
 
 impl Cursor {

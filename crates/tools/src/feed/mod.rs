@@ -4,6 +4,7 @@ mod cursor;
 mod lag;
 mod lines;
 mod output;
+mod readers;
 mod rotation;
 #[cfg(test)]
 mod tests;

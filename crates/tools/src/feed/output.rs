@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
@@ -16,6 +17,7 @@ use attestlog_types::{Hash, Header};
 
 use super::cursor::{Cursor, CursorFile, get_birth_time_us, get_change_time_us, open_locked};
 use super::lines::{parse_position, read_first_position, read_tail, truncate_at_hole};
+use super::readers::ReaderWatch;
 use super::rotation::{RotatedEnd, find_rotated_end};
 
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +32,7 @@ pub struct FeedFile {
     /// The file's last complete line and any partial one after it. The feed produces these bytes again and
     /// skips them, which completes a torn line and exposes a file from another log.
     overlap: Vec<u8>,
+    reader_watch: ReaderWatch,
     cursor_file: CursorFile,
     cursor: Cursor,
     has_cursor: bool,
@@ -60,12 +63,18 @@ impl FeedFile {
             truncate_at_hole(&file, cursor.synced_bytes)?;
         }
         let (length, overlap) = (file.metadata()?.len(), read_tail(&file)?);
+        // The path may have been rotated already.
+        let reader_watch = ReaderWatch::new(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref())
+            .with_context(|| {
+                format!("cannot watch {}; check the limits in /proc/sys/fs/inotify", path.display())
+            })?;
         let (sync_thread, last_sync_time) = (None, Instant::now());
         Ok(Self {
             path: path.to_owned(),
             file,
             length,
             overlap,
+            reader_watch,
             cursor_file,
             cursor,
             has_cursor,
@@ -169,6 +178,8 @@ impl FeedFile {
         if self.is_rotated() {
             return Ok(false);
         }
+        // Keeps the queue short, and dates each event.
+        self.reader_watch.detect_incomplete_copy()?;
         if !new_lines.is_empty() {
             (self.cursor.pending, self.cursor.time_us) = (end_position, get_unix_time_us());
             self.write_cursor()?;
@@ -288,6 +299,8 @@ impl FeedFile {
             .inspect_err(|_| self.has_failed_sync = true)
             .with_context(|| format!("cannot sync {}", self.path.display()))?;
         (self.cursor.synced, self.cursor.synced_bytes) = (self.cursor.written, self.length);
+        self.cursor.is_moved =
+            self.file.metadata()?.nlink() == 0 && self.reader_watch.detect_incomplete_copy()?;
         self.write_cursor()?;
         self.cursor_file
             .file

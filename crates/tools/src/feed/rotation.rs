@@ -15,7 +15,7 @@ use super::cursor::{Cursor, get_birth_time_us, get_change_time_us, get_modificat
 use super::lines::{EXCERPT_BYTES, parse_position, read_first_position, read_tail};
 
 /// Where no file shows it, a rotation is assumed to take at most this long.
-const MAX_ROTATION_US: u64 = 60_000_000;
+pub const MAX_ROTATION_US: u64 = 60_000_000;
 /// A rotation renames and compresses files while they are listed.
 const MAX_LISTING_COUNT: usize = 3;
 
@@ -61,16 +61,21 @@ pub fn find_rotated_end(
         candidates.extend(list_candidates(&target_path, cursor));
     }
     let is_recent = |copy: &Candidate| copy.completion_time_us + MAX_ROTATION_US >= cursor.time_us;
+    // Without `start_us`, an empty file may be from any earlier rotation.
+    let is_undated = |copy: &Candidate| cursor.start_us == 0 && copy.end_position == cursor.first;
     // A truncation implies a copy. A removal does not, so an old or short file is then a backup or an excerpt.
     candidates.retain(|copy| {
         let is_excerpt = copy.relation == Relation::ContentOnly && copy.modification_time_us > cursor.time_us;
         // A copy from after the last write has that write, unless the two overlapped.
         let is_later_rotation = copy.modification_time_us > cursor.time_us
             && (!cursor.is_running || copy.end_position == cursor.first)
-            && !cursor.may_have_lost_writes();
+            && (!cursor.may_have_lost_writes() || copy.end_position < cursor.synced);
+        let is_earlier_rotation = is_undated(copy) && !(truncation_time_us.is_some() && is_recent(copy));
         copy.relation == Relation::SameInode
             || copy.end_position >= cursor.written
-            || !is_later_rotation && (truncation_time_us.is_some() || is_recent(copy) && !is_excerpt)
+            || !is_later_rotation
+                && !is_earlier_rotation
+                && (truncation_time_us.is_some() || is_recent(copy) && !is_excerpt)
     });
     let Some(best) = candidates.iter().max_by_key(|copy| (copy.relation, copy.end_position)) else {
         return Ok(decide_from_cursor(output_path, cursor, truncation_time_us));
@@ -83,7 +88,7 @@ pub fn find_rotated_end(
     let is_certain_copy = match best.relation {
         Relation::SameInode => true,
         Relation::ContentOnly => truncation_time_us.is_some() && is_recent(best),
-        _ => cursor.is_running || is_recent(best),
+        _ => !is_undated(best) && (cursor.is_running || is_recent(best)),
     };
     Ok(if let Some(rival) = candidates.iter().filter(is_rival).min_by_key(|copy| copy.end_position) {
         RotatedEnd::Undecided {
@@ -107,6 +112,12 @@ fn decide_from_cursor(output_path: &Path, cursor: &Cursor, truncation_time_us: O
             return RotatedEnd::Known(cursor.synced);
         }
         return create_undecided(cursor.synced, "the machine stopped before the feed had synced it");
+    }
+    if cursor.is_moved && cursor.written > cursor.first {
+        return create_undecided(
+            cursor.first,
+            "the feed wrote to it after a program had read it, and then it was deleted",
+        );
     }
     if let Some(time_us) = truncation_time_us.filter(|_| cursor.is_running && cursor.written > cursor.first) {
         if time_us <= cursor.time_us + MAX_ROTATION_US {

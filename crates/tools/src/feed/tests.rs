@@ -213,6 +213,69 @@ fn running_feed_detects_rotation_before_it_writes() {
 }
 
 #[test]
+fn deletion_stops_a_running_feed_only_if_a_reader_missed_a_write() {
+    // A follower such as `tail -f`, a program that copies the file, and whether the feed writes after the copy.
+    for (has_follower, is_copied, is_written) in (0..8).map(|bits| (bits & 1 > 0, bits & 2 > 0, bits & 4 > 0))
+    {
+        let mut fixture = Fixture::new();
+        let mut file = fixture.run_feed(2).unwrap();
+        let follower = has_follower.then(|| File::open(&fixture.path).unwrap());
+        let read_lines = |reader: &Option<File>| drop(reader.as_ref().map(io::read_to_string));
+        read_lines(&follower);
+        let copier = is_copied.then(|| File::open(&fixture.path).unwrap());
+        read_lines(&copier);
+        let end_position = 2 + u64::from(is_written);
+        assert!(file.append_lines(format_lines(2..end_position).as_bytes(), end_position, BLOCK).unwrap());
+        read_lines(&follower);
+        drop(copier);
+        fs::remove_file(&fixture.path).unwrap();
+        drop(follower);
+        assert!(!file.append_lines(&[], end_position, BLOCK).unwrap());
+        file.sync_files().unwrap();
+        drop(file);
+        if is_copied && is_written {
+            fixture.assert_undecided("positions 0 to 2");
+            fixture.resume_from = Some(2);
+        }
+        assert_eq!(
+            fixture.finish_feed(),
+            format_lines(fixture.resume_from.unwrap_or(end_position)..END_POSITION)
+        );
+    }
+}
+
+#[test]
+fn empty_file_of_an_earlier_rotation_repeats_nothing_after_a_released_cursor() {
+    for (is_truncated, age_seconds) in [(false, 30), (false, 3600), (true, 30), (true, 3600)] {
+        let fixture = Fixture::new();
+        let empty_file = File::create(fixture.path.with_added_extension("1")).unwrap();
+        empty_file.set_modified(std::time::SystemTime::now() - Duration::from_secs(age_seconds)).unwrap();
+        fixture.run_feed(4).unwrap();
+        fixture
+            .edit_cursor(|cursor| (cursor.birth_us, cursor.start_us, cursor.is_running) = (None, 0, false));
+        if is_truncated { fs::write(&fixture.path, "") } else { fs::remove_file(&fixture.path) }.unwrap();
+        if is_truncated && age_seconds < 60 {
+            fixture.assert_undecided("positions 0 to 3");
+        } else {
+            assert_eq!(fixture.finish_feed(), format_lines(4..END_POSITION), "{is_truncated} {age_seconds}");
+        }
+    }
+}
+
+#[test]
+fn empty_file_of_a_later_rotation_repeats_no_synced_line_after_a_power_loss() {
+    let fixture = Fixture::new();
+    fixture.run_feed(4).unwrap();
+    fixture.edit_cursor(|cursor| {
+        (cursor.boot_id, cursor.synced) = (Some("earlier".into()), 3);
+        cursor.time_us -= 1_000_000;
+    });
+    fs::write(fixture.path.with_added_extension("1"), "").unwrap();
+    fs::remove_file(&fixture.path).unwrap();
+    fixture.assert_undecided("positions 3 to 5");
+}
+
+#[test]
 fn leaves_a_foreign_file_unchanged() {
     for contents in ["{\"position\":1,\"other\":1}\n", "{\"position\":6}\n", "notes\n", "notes", "\0binary"] {
         let fixture = Fixture::new();

@@ -1,10 +1,11 @@
 //! The sink's two tables: the entries, and a one-row cursor that changes in the same transaction.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_client::BlockCursor;
-use attestlog_types::Header;
+use attestlog_types::{Hash, Header};
 
 use super::session::Session;
 use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
@@ -77,6 +78,15 @@ pub struct TableStart {
     pub position: u64,
 }
 
+pub struct TableCursor {
+    /// The last block that the table holds completely.
+    pub block: BlockCursor,
+    pub start_position: u64,
+    pub end_position: u64,
+    /// The last block that was stored in parts. It is the next block if `end_position` is inside that.
+    pub split_block_hash: Option<Hash>,
+}
+
 pub struct Database {
     pub session: Session,
     /// Quoted identifiers.
@@ -89,13 +99,12 @@ impl Database {
         Self { session, entry_table: format!("\"{name}\""), cursor_table: format!("\"{name}_cursor\"") }
     }
 
-    /// Returns the block after which the table continues, and the position of its first row. If neither table exists,
-    /// it creates both at `start`, or returns `None` without one.
+    /// If neither table exists, it creates both at `start`, or returns `None` without one.
     pub async fn open_cursor(
         &self,
         genesis_header: &Header,
         start: Option<TableStart>,
-    ) -> Result<Option<(BlockCursor, u64)>> {
+    ) -> Result<Option<TableCursor>> {
         let Self { session, entry_table, cursor_table } = self;
         session.begin_transaction().await?;
         session.execute_script(&format!("SELECT pg_advisory_xact_lock(hashtext('{entry_table}'))")).await?;
@@ -156,14 +165,15 @@ impl Database {
             .with_context(|| format!("cannot add the new columns to {entry_table}"))
     }
 
-    async fn read_cursor(&self, genesis_header: &Header) -> Result<(BlockCursor, u64)> {
+    async fn read_cursor(&self, genesis_header: &Header) -> Result<TableCursor> {
         let Self { session, entry_table, cursor_table } = self;
-        // A cursor from before release 0.2.0 has no `start_position`.
+        // A cursor from before release 0.2.0 has no `start_position`, and only a split adds `split_block`.
         let statement = format!(
             "SELECT cluster_id, height, chain_head, end_position,
                     coalesce((SELECT max(position) + 1 FROM {entry_table}),
                              (to_jsonb(cursor_row) ->> 'start_position')::bigint, 0),
-                    coalesce((to_jsonb(cursor_row) ->> 'start_position')::bigint, 0)
+                    coalesce((to_jsonb(cursor_row) ->> 'start_position')::bigint, 0),
+                    to_jsonb(cursor_row) ->> 'split_block'
              FROM {cursor_table} AS cursor_row"
         );
         let rows = session.query_rows(&statement, &[]).await?;
@@ -182,20 +192,27 @@ impl Database {
             "the table {entry_table} ends at position {table_end}, but its cursor at {cursor_end}; \
              something else has changed it"
         );
-        let cursor = BlockCursor {
+        let block = BlockCursor {
             height: row.try_get::<_, i64>(1)?.try_into()?,
             hash: row.try_get::<_, &str>(2)?.parse()?,
         };
-        Ok((cursor, row.try_get::<_, i64>(5)?.try_into()?))
+        Ok(TableCursor {
+            block,
+            start_position: row.try_get::<_, i64>(5)?.try_into()?,
+            end_position: cursor_end.try_into()?,
+            split_block_hash: row.try_get::<_, Option<&str>>(6)?.map(str::parse).transpose()?,
+        })
     }
 
-    /// Stores `batch` if the cursor is at its parent block, and returns whether it was. Otherwise another
-    /// sink has moved the cursor, or the database has lost a commit in a failover.
-    pub async fn append_rows(&self, batch: &RowBatch) -> Result<bool> {
+    /// Stores the rows of `batch` at `positions` if the cursor is directly before them, and returns whether it was.
+    /// Otherwise another sink has moved the cursor, or the database has lost a commit in a failover. `positions` may
+    /// end before the batch only if that has one block.
+    pub async fn append_rows(&self, batch: &RowBatch, positions: Range<u64>) -> Result<bool> {
         let Self { session, entry_table, cursor_table } = self;
         let (Some(first), Some(last)) = (batch.blocks.first(), batch.blocks.last()) else { return Ok(true) };
         let mut arrays = ENTRY_COLUMNS.map(|_| ArrayLiteral::default());
-        for (logged, currency) in batch.iter_rows() {
+        for (logged, currency) in batch.iter_rows().filter(|(logged, _)| positions.contains(&logged.position))
+        {
             arrays
                 .iter_mut()
                 .zip(build_entry_row(&logged, currency))
@@ -205,16 +222,23 @@ impl Database {
         let columns = (1..)
             .zip(ENTRY_TYPES)
             .map(|(number, (sql_type, _))| format!("unnest((SELECT ${number}::{sql_type}[]))"));
+        let mut assignments = format!("height = {}, chain_head = '{}'", last.get_height(), last.get_hash());
+        if positions.end < last.get_header().get_end_position() {
+            assignments = format!("split_block = '{}'", last.get_hash());
+            if positions.start == first.get_header().first_position {
+                let statement = format!("ALTER TABLE {cursor_table} ADD IF NOT EXISTS split_block text");
+                session.run_transaction(&statement, &[]).await?;
+            }
+        }
         // The compare-and-swap also locks the cursor's row, so concurrent sinks take turns.
         let statement = format!(
-            "WITH moved AS (UPDATE {cursor_table} SET height = {}, chain_head = '{}', end_position = {}
-                            WHERE chain_head = '{}' RETURNING 1),
+            "WITH moved AS (UPDATE {cursor_table} SET {assignments}, end_position = {}
+                            WHERE chain_head = '{}' AND end_position = {} RETURNING 1),
                   stored AS (INSERT INTO {entry_table} ({}) SELECT {} FROM moved)
              SELECT FROM moved",
-            last.get_height(),
-            last.get_hash(),
-            last.get_header().get_end_position(),
+            positions.end,
             first.get_header().parent_hash,
+            positions.start,
             format_column_names(&ENTRY_COLUMNS),
             columns.collect::<Vec<_>>().join(", ")
         );

@@ -6,6 +6,7 @@ mod database;
 mod failure;
 mod session;
 mod settings;
+mod start_record;
 mod tls;
 
 use std::sync::Arc;
@@ -19,15 +20,18 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::follow::{FollowArguments, Follower, RETRY_DELAY, RowBatch, Start};
 use backfill::backfill_currencies;
-use database::{Database, TableName, TableStart};
+use database::{Database, TableCursor, TableName, TableStart};
 use failure::{is_timeout, is_transient};
 use session::Session;
+use start_record::StartFile;
 
 /// A transaction collects blocks for this long, so that a busy log costs ten commits a second.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 /// Unless one block has more. It keeps a transaction far below its timeout, also on a slow server.
 const MAX_TRANSACTION_ENTRIES: u64 = 20_000;
 const QUICK_COMMIT_DURATION: Duration = Duration::from_secs(3);
+/// The shortest of the session's timeouts. An earlier failure, such as a lost connection, does not split a block.
+const SLOW_COMMIT_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Args, Debug)]
 pub struct SinkArguments {
@@ -54,13 +58,19 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
         "pass the connection string as one quoted value of --database"
     );
     let mut follower = Follower::new(&arguments.follow)?;
-    let (mut has_connected, mut state) =
-        (false, SinkState { from: arguments.from, max_entry_count: MAX_TRANSACTION_ENTRIES });
+    let (mut has_connected, mut state) = (
+        false,
+        SinkState {
+            from: arguments.from,
+            max_entry_count: MAX_TRANSACTION_ENTRIES,
+            max_part_entry_count: u64::MAX,
+        },
+    );
     loop {
         let result = async {
             let session = Session::connect(arguments.database.as_deref().unwrap_or_default()).await?;
             has_connected = true;
-            copy_log(&Database::new(session, &arguments.table), &mut follower, &mut state).await
+            copy_log(arguments, &Database::new(session, &arguments.table), &mut follower, &mut state).await
         };
         match result.await {
             // The stored cursor says whether a commit whose reply was lost took effect.
@@ -79,38 +89,87 @@ struct SinkState {
     from: Start,
     /// Of one transaction. It falls to a quarter after a timeout, and doubles after a quick commit.
     max_entry_count: u64,
+    /// The same for a part of one block. It is unlimited until a single block has timed out.
+    max_part_entry_count: u64,
 }
 
 impl SinkState {
-    async fn append_rows(&mut self, database: &Database, batch: &RowBatch) -> Result<bool> {
-        let (start_time, entry_count) = (Instant::now(), batch.blocks.iter().map(count_entries).sum::<u64>());
-        let result = database.append_rows(batch).await;
-        if result.as_ref().is_err_and(is_timeout) {
-            self.max_entry_count = entry_count.min(self.max_entry_count).div_ceil(4);
-        } else if result.is_ok() && start_time.elapsed() < QUICK_COMMIT_DURATION {
-            self.max_entry_count = (2 * entry_count).clamp(self.max_entry_count, MAX_TRANSACTION_ENTRIES);
+    /// Stores the rows of `batch` from `position`. Returns `false` if the cursor was not there.
+    async fn append_rows(
+        &mut self,
+        database: &Database,
+        batch: &RowBatch,
+        mut position: u64,
+    ) -> Result<bool> {
+        let end_position =
+            batch.blocks.last().context("a batch has no block")?.get_header().get_end_position();
+        let entry_count = batch.blocks.iter().map(count_entries).sum::<u64>();
+        loop {
+            let part_end = match &batch.blocks[..] {
+                [block] => find_part_end(block, position, self.max_part_entry_count),
+                _ => end_position,
+            };
+            let (start_time, part_entry_count) = (Instant::now(), part_end - position);
+            let result = database.append_rows(batch, position..part_end).await;
+            if result.as_ref().is_err_and(is_timeout) {
+                self.max_entry_count = entry_count.min(self.max_entry_count).div_ceil(4);
+                if batch.blocks.len() == 1 && start_time.elapsed() >= SLOW_COMMIT_DURATION {
+                    self.max_part_entry_count = part_entry_count.div_ceil(4).max(1);
+                }
+            } else if result.is_ok() && start_time.elapsed() < QUICK_COMMIT_DURATION {
+                self.max_part_entry_count = self.max_part_entry_count.max(2 * part_entry_count);
+                let max_entry_count = self.max_part_entry_count.min(MAX_TRANSACTION_ENTRIES);
+                self.max_entry_count = self.max_entry_count.max(2 * entry_count).min(max_entry_count);
+            }
+            if part_end == end_position || !matches!(result, Ok(true)) {
+                return result;
+            }
+            position = part_end;
         }
-        result
     }
 }
 
-async fn copy_log(database: &Database, follower: &mut Follower<'_>, state: &mut SinkState) -> Result<()> {
+/// Returns the end of the part of `block` that starts at `position`. It divides a linked group only if that alone has
+/// more than `max_entry_count` entries.
+fn find_part_end(block: &Block, position: u64, max_entry_count: u64) -> u64 {
+    let max_end = position.saturating_add(max_entry_count);
+    if max_end >= block.get_header().get_end_position() {
+        return block.get_header().get_end_position();
+    }
+    let entries = block.iter_logged_entries().filter(|logged| (position..max_end).contains(&logged.position));
+    entries
+        .filter(|logged| !logged.entry.operation.linked)
+        .last()
+        .map_or(max_end, |logged| logged.position + 1)
+}
+
+async fn copy_log(
+    arguments: &SinkArguments,
+    database: &Database,
+    follower: &mut Follower<'_>,
+    state: &mut SinkState,
+) -> Result<()> {
     let describe_error = || format!("cannot continue the table {}", database.entry_table);
-    let mut start = None;
     'resume: loop {
-        let Some((cursor, start_position)) =
-            database.open_cursor(follower.get_genesis().get_header(), start.take()).await?
-        else {
-            state.from = Start::Position(start.insert(find_start(follower, state.from).await?).position);
-            continue;
-        };
-        state.from = Start::Position(start_position);
-        follower.resume_after(cursor).await.with_context(describe_error)?;
-        let mut needs_backfill = true;
+        let cursor = open_table(arguments, database, follower, state).await?;
+        follower.resume_after(cursor.block).await.with_context(describe_error)?;
+        let (mut position, mut needs_backfill) = (cursor.end_position, true);
         while let Some(blocks) = collect_blocks(follower).await.with_context(describe_error)? {
             for blocks in split_transactions(blocks, state.max_entry_count) {
-                if !state.append_rows(database, &follower.add_currencies(blocks).await?).await? {
-                    tracing::debug!("another sink moved the cursor past height {}", cursor.height);
+                let (first, last) = (&blocks[0], &blocks[blocks.len() - 1]);
+                ensure!(
+                    first.get_header().first_position == position
+                        || cursor.split_block_hash == Some(first.get_hash()),
+                    "{}: the log no longer contains its last rows, of height {}; it was restored or replaced",
+                    describe_error(),
+                    first.get_height()
+                );
+                let first_position = std::mem::replace(&mut position, last.get_header().get_end_position());
+                if !state
+                    .append_rows(database, &follower.add_currencies(blocks).await?, first_position)
+                    .await?
+                {
+                    tracing::debug!("another sink moved the cursor past height {}", cursor.block.height);
                     sleep(RETRY_DELAY).await;
                     continue 'resume;
                 }
@@ -119,6 +178,33 @@ async fn copy_log(database: &Database, follower: &mut Follower<'_>, state: &mut 
         }
         while backfill_currencies(database, follower).await? {}
         return Ok(());
+    }
+}
+
+/// Creates the table if it is missing.
+async fn open_table(
+    arguments: &SinkArguments,
+    database: &Database,
+    follower: &mut Follower<'_>,
+    state: &mut SinkState,
+) -> Result<TableCursor> {
+    let (mut start_file, mut start) = (None, None);
+    if !matches!(arguments.from, Start::Position(_)) {
+        let (directory, cluster_id) =
+            (arguments.follow.cluster.get_directory(), follower.get_genesis().get_cluster_id());
+        start_file = Some(StartFile::find(directory, cluster_id, database).await?);
+    }
+    loop {
+        let cursor = database.open_cursor(follower.get_genesis().get_header(), start.take()).await?;
+        if let Some(cursor) = cursor {
+            state.from = Start::Position(cursor.start_position);
+            start_file.inspect(|file| file.record_start(cursor.start_position));
+            return Ok(cursor);
+        }
+        if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
+            state.from = file.read_lost_start()?.map_or(state.from, Start::Position);
+        }
+        state.from = Start::Position(start.insert(find_start(follower, state.from).await?).position);
     }
 }
 
