@@ -14,6 +14,8 @@ from harness.cluster import wait_until
 
 # Runs every case, at the production load. It needs about 16 idle cores.
 IS_FULL_SCALE = bool(os.environ.get("ATTESTLOG_FULL_SCALE"))
+# Enables the limits that hold only if no other process competes for the cores.
+HAS_IDLE_CORES = IS_FULL_SCALE or bool(os.environ.get("ATTESTLOG_IDLE_CORES"))
 full_scale_only = pytest.mark.skipif(not IS_FULL_SCALE, reason="set ATTESTLOG_FULL_SCALE=1")
 
 # Verifiers 0 and 1 hold just under a third of the stake, and verifiers 0 to 2 hold half.
@@ -106,10 +108,10 @@ class FaultyCluster(LocalCluster):
 
     def start_load(self, seconds, *options, rate=25_000 if IS_FULL_SCALE else 1_000):
         """Starts `bench`, and returns a function that waits for its report once its transfers reach the log."""
-        position = self.fetch_status("gateway")["next_position"]
+        position = self.wait_for_head()["next_position"]
         arguments = ["bench", f"--rate={rate}", f"--duration={seconds}s", "--threads=1", "--json", *options]
         process = self.start_command(*arguments, stdout=subprocess.PIPE)
-        wait_until(lambda: self.fetch_status("gateway")["next_position"] > position + rate // 2, "the load has started")
+        wait_until(lambda: self.wait_for_head()["next_position"] > position + rate // 2, "the load has started")
         return lambda: json.loads(process.communicate()[0])
 
     def check_recovery(self):

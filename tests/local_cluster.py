@@ -165,6 +165,12 @@ class LocalCluster(Cluster, ExitStack):
         """Unlike `get_status`, fails if `server` does not answer."""
         return self.fetch_json("/v1/status", server=server)
 
+    def wait_for_head(self):
+        """Returns the gateway's status once it has a head, which it omits if it cannot verify one within 3 s."""
+        return wait_until(
+            lambda: "next_position" in (status := self.fetch_status(GATEWAY)) and status, "the gateway has a head"
+        )
+
     def read_block(self, height, server=GATEWAY):
         """Waits until `server` holds the block."""
 

@@ -22,7 +22,7 @@ def test_disk_errors_stop_only_their_nodes(faulty_cluster):
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(4)
     errors = [("full", "No space left on device"), ("failed_sync", "Input/output error")]
     for verifier, (fault, message) in zip(VERIFIERS, errors, strict=False):
-        for name in [verifier, cluster.fetch_status("gateway")["sequencer"]]:
+        for name in [verifier, cluster.wait_for_head()["sequencer"]]:
             cluster.set_faults([name], disk=fault)
             check_clean_stop(cluster, name, message)
     assert wait_for_report()["unresolved_count"] == 0

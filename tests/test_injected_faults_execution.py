@@ -33,7 +33,7 @@ def cluster(faulty_cluster):
 
 
 def wait_for_first_sequencer(cluster):
-    wait_until(lambda: cluster.fetch_status("gateway")["sequencer"] == SEQUENCERS[0], f"{SEQUENCERS[0]} leads")
+    wait_until(lambda: cluster.wait_for_head()["sequencer"] == SEQUENCERS[0], f"{SEQUENCERS[0]} leads")
 
 
 def start_load(cluster, scope):
@@ -156,7 +156,7 @@ def test_verifier_with_damaged_state_repairs_itself_and_votes(cluster, trigger):
     start = time.monotonic()
     if trigger == "transfer":
         cluster.commit_transfer()
-    height = cluster.get_height()
+    height = cluster.wait_for_head()["height"]
 
     def read_balance():
         status_code, reply = cluster.send_request(f"/v1/accounts/{PAYEE}?min_height={height}", server=damaged)

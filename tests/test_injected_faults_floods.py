@@ -1,9 +1,9 @@
-"""A member that floods its peers, and relays that lie. `ATTESTLOG_FULL_SCALE=1` also checks the latency."""
+"""A member that floods its peers, and relays that lie. `ATTESTLOG_IDLE_CORES=1` also checks the latency."""
 
 import re
 
 import pytest
-from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, VERIFIERS, FaultyCluster
+from faulty_cluster import HAS_IDLE_CORES, IS_FULL_SCALE, SEQUENCERS, VERIFIERS, FaultyCluster
 
 from harness.cluster import wait_until
 
@@ -40,7 +40,7 @@ def list_throttled_peers(cluster, name):
 def run_load(cluster, seconds):
     report = cluster.start_load(seconds)()
     assert report["unresolved_count"] == report["expired_count"] == 0
-    assert not IS_FULL_SCALE or report["max_ms"] <= 1000
+    assert not HAS_IDLE_CORES or report["max_ms"] <= 1000
     return report["p99_ms"]
 
 
@@ -50,7 +50,7 @@ def run_load(cluster, seconds):
 def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster, max_growth_bytes):
     flooders = [OBSERVER, VERIFIERS[-1], SEQUENCERS[-1]]
     honest_nodes = [name for name in NODES if name not in flooders]
-    seconds = 20 if IS_FULL_SCALE else 3
+    seconds = 20 if HAS_IDLE_CORES else 3
     healthy_p99_ms = run_load(cluster, seconds)
     assert not any(list_throttled_peers(cluster, name) for name in NODES)
     initial_bytes = {name: cluster.read_metric(name, "resident_memory_bytes") for name in honest_nodes}
@@ -58,12 +58,12 @@ def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster, max_gro
     for flooder, flood in [*((name, "costly") for name in flooders), (VERIFIERS[-2], "empty")]:
         cluster.set_faults([flooder], flood=flood)
         wait_until(lambda flooder=flooder: flooder in list_throttled_peers(cluster, VERIFIERS[0]), f"{flooder} waits")
-        if IS_FULL_SCALE and flooder in SEQUENCERS:
+        if HAS_IDLE_CORES and flooder in SEQUENCERS:
             # A faulty sequencer may cost one pause, so its p99 counts from 10 s on.
             run_load(cluster, 10)
         p99_ms = run_load(cluster, seconds)
         print(f"{flooder}, {flood}: p99 {p99_ms} ms, and {healthy_p99_ms} ms without it")
-        assert not IS_FULL_SCALE or p99_ms <= 1.5 * healthy_p99_ms
+        assert not HAS_IDLE_CORES or p99_ms <= 1.5 * healthy_p99_ms
         cluster.set_faults([flooder])
 
     for name in honest_nodes:

@@ -11,14 +11,14 @@ LYING_VERIFIERS = VERIFIERS[:2]
 
 
 def wait_for_views(cluster, view_count):
-    view = cluster.fetch_status("gateway")["view"] + view_count
+    view = cluster.wait_for_head()["view"] + view_count
     wait_until(lambda: cluster.fetch_status("gateway")["view"] >= view, f"view {view} has begun")
 
 
 def test_log_continues_with_three_dead_sequencers_and_lying_verifiers(faulty_cluster):
     cluster = faulty_cluster.start_cluster()
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(8)
-    active_sequencer = cluster.fetch_status("gateway")["sequencer"]
+    active_sequencer = cluster.wait_for_head()["sequencer"]
     last_sequencer = SEQUENCERS[SEQUENCERS.index(active_sequencer) - 1]
     cluster.set_faults(LYING_VERIFIERS, votes="silent")
     cluster.kill_nodes(*set(SEQUENCERS) - {last_sequencer})

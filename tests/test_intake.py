@@ -6,7 +6,7 @@ import signal
 import subprocess
 
 import pytest
-from faulty_cluster import GATEWAY_SIGNER, IS_FULL_SCALE, SEQUENCERS, check_gap
+from faulty_cluster import GATEWAY_SIGNER, HAS_IDLE_CORES, SEQUENCERS, check_gap
 
 from harness.cluster import GATEWAY, wait_until
 
@@ -25,7 +25,7 @@ def start_cluster_with_standby_origin(cluster):
         previous_counts = cluster.count_admitted_envelopes()
         cluster.commit_transfer()
         origins = [name for name, count in cluster.count_admitted_envelopes().items() if count > previous_counts[name]]
-        leader = cluster.fetch_status(GATEWAY)["sequencer"]
+        leader = cluster.wait_for_head()["sequencer"]
         if len(origins) == 1 and leader not in origins:
             return leader, origins + [name for name in SEQUENCERS if name not in (leader, *origins)]
         # A gateway selects a random sequencer at each start.
@@ -39,10 +39,11 @@ def test_clients_send_one_copy_and_spread_out_and_two_generators_share_a_cluster
     cluster = faulty_cluster.start_cluster(stakes=STAKES)
     arguments = ["bench", "--rate=300", "--duration=3s", "--threads=1", *SMALL_ENVELOPES]
     assert cluster.run_json(*arguments, "--clients=8")["unresolved_count"] == 0
-    # Of the 900 envelopes, only late ones are copied to the other sequencers. How many depends on the machine.
+    # Of the 900 envelopes, only late ones are copied to the other sequencers. A busy machine makes some late,
+    # so for CI the simulator's `load_below_the_capacity_is_carried` requires that there are none.
     first_counts = cluster.count_admitted_envelopes()
     late_count = (sum(first_counts.values()) - 900) / (len(SEQUENCERS) - 1)
-    assert late_count <= 900 / (50 if IS_FULL_SCALE else 2)
+    assert late_count <= (0 if HAS_IDLE_CORES else 450)
 
     processes = [
         cluster.start_command(

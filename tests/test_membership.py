@@ -43,7 +43,7 @@ def verify_offline(client, document, *options, kind="receipt"):
 
 def run_under_load(cluster, rate, run_seconds, change_members):
     """Repeats runs of `bench` until `change_members` has returned. Returns the longest gap in milliseconds."""
-    start_position = cluster.fetch_status(GATEWAY)["next_position"]
+    start_position = cluster.wait_for_head()["next_position"]
 
     def change_under_load():
         wait_until(lambda: cluster.get_status(GATEWAY).get("next_position", 0) > start_position + rate, "load arrives")

@@ -40,11 +40,13 @@ def test_promises_hold_with_relayed_blocks_and_certificates(tmp_path, scenario, 
     check_scenario(tmp_path, scenario, duration, expected_fault, **tuning)
 
 
-def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path):
-    """The outage's backlog of 24,000 transfers fills the windows of small blocks, which causes `PartlyLogged`."""
+@pytest.mark.parametrize("has_small_blocks", [False, True], ids=["default_blocks", "small_blocks"])
+def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path, has_small_blocks):
+    """The outage's backlog of 24,000 transfers fills only the windows of small blocks, which causes `PartlyLogged`."""
     record = Record(tmp_path / "record")
     with start_cluster(tmp_path, "--sequencers=4", "--stakes=3,2,2,2,1", "--accounts=1000") as cluster:
-        cluster.apply_tuning(max_block_operations=1024)
+        if has_small_blocks:
+            cluster.apply_tuning(max_block_operations=1024)
         run_harness(
             cluster, record.directory, "--scenario=no-quorum", "--traffic=flood", "--duration=12", "--rate=4000"
         )
@@ -52,7 +54,7 @@ def test_promises_hold_under_a_flood_of_retries_and_reads(tmp_path):
     bench_entry_count = sum(
         entry.kind == "transfer" and int(entry.signer) > GATEWAY_SIGNER for entry in record.read_entries()
     )
-    assert bench_entry_count < record.read_json("bench")["offered_count"]
+    assert bench_entry_count < record.read_json("bench")["offered_count"] or not has_small_blocks
 
 
 def test_promises_hold_when_a_gateway_is_overloaded(tmp_path):

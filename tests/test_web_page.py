@@ -198,7 +198,7 @@ def test_end_of_a_stall_puts_no_history_at_risk(tmp_path, page):
         page.wait_for_timeout(9000)
         cluster.run_command("cluster", "up")
         wait_until(lambda: all(cluster.fetch_status(name)["history_safe"] for name in names), "the history is safe")
-        cluster.read_block(cluster.fetch_status(GATEWAY)["height"] + 15)
+        cluster.read_block(cluster.wait_for_head()["height"] + 15)
         expect(page.locator("#server-state")).to_have_class("badge ok")
         assert not [text for text in page.evaluate("[...texts]") if "heights" in text]
 
@@ -211,10 +211,12 @@ def test_reload_on_a_healthy_cluster_never_shows_a_failed_node(cluster, page):
           for (const cell of document.querySelectorAll("td:last-child")) states.add(cell.textContent);
         }).observe(document, { childList: true, subtree: true });"""
     )
-    page.reload()
-    expect(page.locator("#rate-plot .line")).to_have_count(1)
-    expect(page.locator("td").first).to_be_visible()
-    assert set(page.evaluate("[...states]")) == {"ready", "voting"}
+    # A page that infers states from the latest certificate is right whenever every verifier has signed it.
+    for _ in range(5):
+        page.reload()
+        expect(page.locator("#rate-plot .line")).to_have_count(1)
+        expect(page.locator("td").first).to_be_visible()
+        assert set(page.evaluate("[...states]")) == {"ready", "voting"}
 
 
 def test_slow_lookup_does_not_replace_a_later_one(cluster, page):

@@ -138,6 +138,19 @@ def test_every_entry_survives_wipes_of_all_nodes_in_turn_and_in_groups(cluster):
         cluster.check_entries(name, last_position)
 
 
+def test_first_block_survives_when_each_node_is_wiped_once_the_last_has_rejoined(cluster):
+    """It uses only the settings of release 0.1.0, which loses the block."""
+    cluster.start_nodes("--sequencers=1", "--verifiers=4", "--accounts=1000", *SHORT_ID_WINDOW)
+    cluster.restart_with_settings(dict.fromkeys(cluster.node_names, SLOW_SETTINGS))
+    first_hash = cluster.read_block(1)["hash"]
+    cluster.fill_log(12_000, 6_000)
+    for name in cluster.node_names:
+        cluster.wipe_until([name], "voting" if cluster.stakes[name] else "ready")
+    holders = [name for name in cluster.node_names if cluster.has_whole_log(name)]
+    assert holders, "no node holds the first block"
+    assert cluster.read_block(1, holders[0])["hash"] == first_hash
+
+
 @pytest.fixture(scope="module")
 def pruned_cluster(tmp_path_factory):
     """The verifiers and the sequencer have pruned past the backup `early`, and two observers hold the whole log.
