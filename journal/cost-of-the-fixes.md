@@ -22,6 +22,26 @@ All nodes, the gateway and 400 clients shared one virtual machine with 32 AMD EP
 | 5 | cf09303 | 27, 41 | 7, 21 | 45, 189 | 28, 153 | 866 s | 3 s |
 | 6 | da4714a | 25, 38 | 7, 20 | 53, 164 | 38, 170 | 875 s | 1 s |
 
-The ranges overlap, and the slow runs are those in which the host was busy. So no cost shows at this load. Overload is not measured yet.
+The ranges overlap, and the slow runs are those in which the host was busy. So no cost shows at this load.
+
+## Overload, and a third of the stake down
+
+cf09303 and 5e584d06 ran alternately, three times each, on the same kind of machine and the same cluster without its observer.
+Overload is `bench --clients 100 --rate 1000000 --duration 12s --warmup 2s`. The other rows are 16 s of real traffic at 25,000/s with `--retry-share 0.02`.
+After 8 s, three sequencers and verifiers with 33 of the 100 stake, the largest among them, get the signal. No transfer expired or stayed unresolved.
+
+| Run | Figure | cf09303 | 5e584d06 |
+| --- | --- | --- | --- |
+| Overload | Final, thousands/s | 260, 391, 388 | 398, 333, 379 |
+| SIGKILL | Slowest payment, ms | 221, 321, 195 | 232, 202, 236 |
+| | Slowest read, ms (failed reads) | 16,425 (36,160); 35,553 (369,995); 36,012 (387,594) | 222, 198, 214 (none) |
+| SIGSTOP | Slowest payment | 499, 444, 362 | 459, 617, 528 |
+| | Slowest read | 300, 347, 276 | 278, 68, 299 |
+| SIGKILL, blocks of 200 ms | Slowest payment | 462, 470, 387 | 437, 286, 450 |
+| | Slowest read (failed reads) | 34,243 (291,252); 33,980 (267,610); 36,110 (389,199) | 202, 97, 152 (none) |
+| SIGSTOP, blocks of 200 ms | Slowest payment | 1,042; 1,136; 1,080 | 1,062; 1,046; 1,056 |
+| | Slowest read | 64, 36, 37 | 63, 156, 183 |
+
+The overload's ranges overlap; cf09303's first run had the busiest host. The failed reads are the bug of one crashed verifier with a large stake.
 
 An earlier comparison, of 1442039 on 4 verifiers, showed nothing: the virtual cores waited three times as long as they ran, and both builds had a p50 near 200 ms.
