@@ -11,6 +11,8 @@ from test_history_gate import OPTIONS, SHORT_ID_WINDOW, lose_first_blocks
 from test_tools_import_batches import Payroll
 from test_tools_sink import RunningSink
 
+from harness.cluster import wait_until
+
 NODE = "observer-0"
 
 
@@ -127,6 +129,32 @@ def test_sink_stops_on_a_pruned_log_and_can_start_later(pruned_cluster, postgres
     assert first_position <= positions[0] <= read_oldest_position()
     assert positions == list(range(positions[0], position + 1))
     assert "retention has pruned" in cluster.run_failing_command("feed", "--from", first_position - 1)
+
+
+@pytest.mark.parametrize("pruned_cluster", [True], ids=["retention"], indirect=True)
+def test_followers_continue_if_only_empty_blocks_are_pruned(pruned_cluster, postgres_server, tmp_path):
+    cluster, path = pruned_cluster, tmp_path / "feed.jsonl"
+    sink_arguments = ["sink", "--database", postgres_server.url, "--from=now", "--once"]
+    cluster.run_command(*sink_arguments)
+    feed = cluster.start_command("feed", "--output", path, "--from=now", "--report-lag=1ms", stderr=subprocess.PIPE)
+    assert any(b"lag_p50_ms" in line for line in feed.stderr)
+    feed.send_signal(signal.SIGSTOP)
+    # Beyond the blocks that the feed can have requested.
+    height = cluster.wait_for_head()["height"] + 10
+    wait_until(
+        lambda: all(cluster.get_status(name).get("history_start_height", 0) > height for name in cluster.node_names),
+        f"height {height} is pruned",
+    )
+    # A restart drops the caches of recent blocks.
+    cluster.run_command("cluster", "down")
+    cluster.run_command("cluster", "up")
+    position = cluster.submit_transfers(make_transfer(1, 2, 1))[0]["position"]
+    feed.send_signal(signal.SIGCONT)
+    cluster.run_command(*sink_arguments)
+    assert postgres_server.run_query("SELECT position FROM attestlog_entries") == [str(position)]
+    wait_until(lambda: feed.poll() or path.read_text().endswith("\n"), "the feed writes")
+    feed.kill()
+    assert json.loads(path.read_text())["position"] == position
 
 
 @pytest.mark.parametrize("pruned_cluster", [True], ids=["retention"], indirect=True)

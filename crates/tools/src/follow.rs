@@ -94,6 +94,42 @@ pub async fn read_oldest_header(reader: &Reader) -> Result<Header, ReadError> {
     Err(last_error)
 }
 
+/// Fails with a transient error while a node that did not answer may hold an earlier entry.
+async fn find_oldest_header(reader: &Reader) -> Result<Header, ReadError> {
+    let mut header = read_oldest_header(reader).await?;
+    // A node may have answered this query although it listed no blocks.
+    while header.first_position > 0 {
+        match reader.read_finality(BlockSelector::Height(header.height - 1)).await {
+            Err(ReadError::Pruned { is_permanent: true, .. }) => break,
+            Err(error) => return Err(error),
+            Ok(parent) => {
+                let listed = read_oldest_header(reader).await?;
+                header = std::cmp::min_by_key(parent.header, listed, |header| header.height);
+            }
+        }
+    }
+    Ok(header)
+}
+
+/// Handles `error` in reading `next_height`, whose first entry has `position`. If retention has pruned only empty
+/// blocks from there on, it returns a stream that continues after them.
+async fn skip_pruned_blocks(
+    reader: &Reader,
+    error: ReadError,
+    next_height: u64,
+    position: u64,
+) -> Result<BlockStream, ReadError> {
+    if matches!(error, ReadError::Pruned { is_permanent: true, .. }) {
+        let header = find_oldest_header(reader).await?;
+        if header.first_position == position && header.height > next_height {
+            return Ok(
+                reader.resume_blocks(BlockCursor { height: header.height - 1, hash: header.parent_hash })
+            );
+        }
+    }
+    Err(error)
+}
+
 /// The value of `--from`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Start {
@@ -131,11 +167,13 @@ impl RowBatch {
     }
 }
 
-/// Verified blocks in order, each of which extends the one before.
+/// Verified blocks in order, each of which extends the one before, unless only empty blocks between them are pruned.
 pub struct Follower<'a> {
     arguments: &'a FollowArguments,
     reader: Reader,
     stream: BlockStream,
+    /// Of the first entry that `stream` has not delivered.
+    next_position: u64,
     /// Where `--once` stops: the first head that was read.
     last_height: u64,
 }
@@ -143,7 +181,13 @@ pub struct Follower<'a> {
 impl<'a> Follower<'a> {
     pub fn new(arguments: &'a FollowArguments) -> Result<Self> {
         let reader = arguments.cluster.create_reader()?;
-        Ok(Self { arguments, stream: reader.stream_blocks(1), reader, last_height: u64::MAX })
+        Ok(Self {
+            arguments,
+            stream: reader.stream_blocks(1),
+            reader,
+            next_position: 0,
+            last_height: u64::MAX,
+        })
     }
 
     pub fn get_genesis(&self) -> &Genesis {
@@ -162,11 +206,16 @@ impl<'a> Follower<'a> {
         Ok(head)
     }
 
-    /// Continues after `cursor`, and returns the head. Fails unless the log contains that block.
-    pub async fn resume_after(&mut self, cursor: BlockCursor) -> Result<Header> {
+    /// Continues after `cursor`, and returns the head. Fails unless the log contains that block or, if it is pruned,
+    /// continues at `next_position`.
+    pub async fn resume_after(&mut self, cursor: BlockCursor, next_position: u64) -> Result<Header> {
         let head = self.read_head().await?;
-        self.arguments.retry_read(&self.reader, async || self.reader.check_cursor(cursor).await).await?;
-        self.stream = self.reader.resume_blocks(cursor);
+        let open_stream = async || match self.reader.check_cursor(cursor).await {
+            Ok(()) => Ok(self.reader.resume_blocks(cursor)),
+            Err(error) => skip_pruned_blocks(&self.reader, error, cursor.height + 1, next_position).await,
+        };
+        self.stream = self.arguments.retry_read(&self.reader, open_stream).await?;
+        self.next_position = next_position;
         Ok(head)
     }
 
@@ -180,27 +229,11 @@ impl<'a> Follower<'a> {
         match start {
             Start::Position(position) => Ok(position),
             Start::Oldest => {
-                self.arguments.retry_read(&self.reader, async || self.find_oldest_position().await).await
+                let read = async || find_oldest_header(&self.reader).await;
+                Ok(self.arguments.retry_read(&self.reader, read).await?.first_position)
             }
             Start::Now => Ok(head.get_end_position()),
         }
-    }
-
-    /// Fails with a transient error while a node that did not answer may hold an earlier block.
-    async fn find_oldest_position(&self) -> Result<u64, ReadError> {
-        let mut header = read_oldest_header(&self.reader).await?;
-        // A node may have answered this query although it listed no blocks.
-        while header.first_position > 0 {
-            match self.reader.read_finality(BlockSelector::Height(header.height - 1)).await {
-                Err(ReadError::Pruned { is_permanent: true, .. }) => break,
-                Err(error) => return Err(error),
-                Ok(parent) => {
-                    let listed = read_oldest_header(&self.reader).await?;
-                    header = std::cmp::min_by_key(parent.header, listed, |header| header.height);
-                }
-            }
-        }
-        Ok(header.first_position)
     }
 
     /// Continues at the first block that can hold `position`, and returns the block before it.
@@ -210,9 +243,11 @@ impl<'a> Follower<'a> {
             tracing::warn!("position {position} is past the end of the log, {end_position}; waiting for it");
         }
         let mut parent = BlockCursor::from_header(head);
+        self.next_position = end_position;
         if position < end_position {
             let header = self.read_header_at(position).await?;
             parent = BlockCursor { height: header.height - 1, hash: header.parent_hash };
+            self.next_position = header.first_position;
         }
         self.stream = self.reader.resume_blocks(parent);
         Ok(parent)
@@ -223,9 +258,18 @@ impl<'a> Follower<'a> {
         if self.stream.get_next_height() > self.last_height {
             return Ok(None);
         }
-        let mut blocks =
-            self.arguments.retry_read(&self.reader, async || self.stream.read_batch().await).await?.blocks;
+        let read_batch = async || loop {
+            let error = match self.stream.read_batch().await {
+                Ok(batch) => return Ok(batch),
+                Err(error) => error,
+            };
+            let next_height = self.stream.get_next_height();
+            self.stream = skip_pruned_blocks(&self.reader, error, next_height, self.next_position).await?;
+        };
+        let mut blocks = self.arguments.retry_read(&self.reader, read_batch).await?.blocks;
         blocks.retain(|block| block.get_height() <= self.last_height);
+        let Some(last) = blocks.last() else { return Ok(None) };
+        self.next_position = last.get_header().get_end_position();
         Ok(Some(blocks))
     }
 

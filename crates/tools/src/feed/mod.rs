@@ -116,7 +116,9 @@ impl Feed<'_> {
         loop {
             let mut file = FeedFile::open(path, &cursor_path, self.follower.get_genesis().get_cluster_id())?;
             let head = match file.get_last_block() {
-                Some(block) => self.follower.resume_after(block).await.with_context(describe_error)?,
+                Some((block, position)) => {
+                    self.follower.resume_after(block, position).await.with_context(describe_error)?
+                }
                 None => self.follower.read_head().await?,
             };
             let position = match file.find_resume_position(&head, self.arguments.resume_from)? {

@@ -85,9 +85,10 @@ impl FeedFile {
         })
     }
 
-    /// Returns the highest block that an earlier run has seen.
-    pub fn get_last_block(&self) -> Option<BlockCursor> {
-        self.has_cursor.then_some(BlockCursor { height: self.cursor.height, hash: self.cursor.hash })
+    /// Returns the highest block that an earlier run has seen, and the position after its last line.
+    pub fn get_last_block(&self) -> Option<(BlockCursor, u64)> {
+        let block = BlockCursor { height: self.cursor.height, hash: self.cursor.hash };
+        self.has_cursor.then_some((block, self.cursor.written))
     }
 
     /// Returns the position from which to produce lines, unless this is the first run. `chosen_position` applies only

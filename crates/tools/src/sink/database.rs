@@ -222,22 +222,27 @@ impl Database {
         let columns = (1..)
             .zip(ENTRY_TYPES)
             .map(|(number, (sql_type, _))| format!("unnest((SELECT ${number}::{sql_type}[]))"));
+        let (parent_height, parent_hash) = (first.get_height() - 1, first.get_header().parent_hash);
         let mut assignments = format!("height = {}, chain_head = '{}'", last.get_height(), last.get_hash());
         if positions.end < last.get_header().get_end_position() {
-            assignments = format!("split_block = '{}'", last.get_hash());
+            assignments = format!(
+                "height = {parent_height}, chain_head = '{parent_hash}', split_block = '{}'",
+                last.get_hash()
+            );
             if positions.start == first.get_header().first_position {
                 let statement = format!("ALTER TABLE {cursor_table} ADD IF NOT EXISTS split_block text");
                 session.run_transaction(&statement, &[]).await?;
             }
         }
-        // The compare-and-swap also locks the cursor's row, so concurrent sinks take turns.
+        // The compare-and-swap also locks the cursor's row, so concurrent sinks take turns. A lower height with the
+        // same position lacks only empty blocks, which may be pruned.
         let statement = format!(
             "WITH moved AS (UPDATE {cursor_table} SET {assignments}, end_position = {}
-                            WHERE chain_head = '{}' AND end_position = {} RETURNING 1),
+                            WHERE (chain_head = '{parent_hash}' OR height < {parent_height}) AND end_position = {}
+                            RETURNING 1),
                   stored AS (INSERT INTO {entry_table} ({}) SELECT {} FROM moved)
              SELECT FROM moved",
             positions.end,
-            first.get_header().parent_hash,
             positions.start,
             format_column_names(&ENTRY_COLUMNS),
             columns.collect::<Vec<_>>().join(", ")

@@ -152,7 +152,7 @@ async fn copy_log(
     let describe_error = || format!("cannot continue the table {}", database.entry_table);
     'resume: loop {
         let cursor = open_table(arguments, database, follower, state).await?;
-        follower.resume_after(cursor.block).await.with_context(describe_error)?;
+        follower.resume_after(cursor.block, cursor.end_position).await.with_context(describe_error)?;
         let (mut position, mut needs_backfill) = (cursor.end_position, true);
         while let Some(blocks) = collect_blocks(follower).await.with_context(describe_error)? {
             for blocks in split_transactions(blocks, state.max_entry_count) {
