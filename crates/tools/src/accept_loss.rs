@@ -74,8 +74,10 @@ pub async fn run_accept_loss(arguments: &AcceptLossArguments) -> Result<()> {
         Err(_) => BTreeMap::new(),
     };
     if !arguments.force {
-        let check = reader.and_then(|reader| check_loss(&reader, &holdings, &arguments.heights));
-        check.context("the loss was not accepted (--force skips this check)")?;
+        let reader = reader
+            .context("cannot ask the nodes; that needs a token with the scope `read` in client/token")?;
+        check_loss(&reader, &holdings, &arguments.heights)
+            .context("the loss was not accepted (--force skips this check)")?;
     }
     let timestamp_us = find_final_timestamp_us(&holdings, *arguments.heights.end())?;
     nodes
