@@ -21,6 +21,6 @@ Holdings got a message of their own, with the hidden ranges, these times and the
 operator deletes `segments/unconfirmed`. A recovery on a machine whose clock is behind the replaced blocks leaves no usable time.
 
 **Follow-ups,** found by the test of this fix. A recovery by 0.2.0 left no time either, so a block of protocol version 2 still needs `accept-loss`. A repeated `recover` now releases the
-times of the blocks that it keeps. An archive stays stated after its node has pruned the last block below the gap.
+times of the blocks that it keeps. An archive stays stated after its node has pruned the last block below the gap. [The times now come from the log](bug-replaced-times-are-guessed.md).
 
 **Tests.** The case `long_outage_hides_only_full_history`, and `crates/catchup/tests/catch_up/replaced_log.rs`.

@@ -26,8 +26,7 @@ Adopting a certificate only with its block's header would also cover liars and r
 lies or runs an earlier release, can still stop the cluster with a replaced certificate. So can a relay by a peer that has no block of the new log, if it
 hears the returning node before any other peer has.
 
-That is open, and `released_node_stops_restored_cluster` shows it. Untried: `recover` could choose a view from the elapsed time, above any that the
-replaced log can have reached, so that its certificates outrank nothing.
+[A later fix](bug-relayed-replaced-certificate.md) covers all of these but the liar.
 
 **Tests.** The cases `cluster_syncs_onto_replaced_log`, `replaced_certificate_stops_cluster`, `observer_ahead_serves_replaced_log`,
 `resumed_node_stops_restored_cluster` and `pruned_cluster_adopts_replaced_certificate`. The wiped peer's script passed 5 of 5 runs already at c7a175d,

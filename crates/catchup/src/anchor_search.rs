@@ -9,8 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use attestlog_storage::LogReader;
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::holdings::{Holdings, has_overlap};
+use attestlog_types::holdings::has_overlap;
 use attestlog_types::{Block, Certificate, Hash, Header, NodeIndex};
 
 use crate::requests::Requests;
@@ -57,16 +58,17 @@ impl AnchorSearch {
         epochs: &EpochChain,
         heights: RangeInclusive<u64>,
         holders: Vec<NodeIndex>,
-        own: Holdings,
+        reader: &LogReader,
         requests: &mut Requests,
     ) -> Self {
-        let is_loss_accepted = has_overlap(&own.accepted_losses, &(heights.end() + 1..=heights.end() + 1));
+        let accepted_losses = reader.read_holdings().accepted_losses;
+        let is_loss_accepted = has_overlap(&accepted_losses, &(heights.end() + 1..=heights.end() + 1));
         let request = SyncRequest::Anchor { max_height: *heights.end() };
         let mut search = Self {
             heights,
             holders,
             is_loss_accepted,
-            replaced_times_us: own.replaced_times_us,
+            replaced_times_us: reader.list_doubtful_times(),
             awaited_peers: BTreeSet::new(),
             deadline_us: 0,
             anchors: BTreeMap::new(),

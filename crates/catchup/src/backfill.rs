@@ -290,8 +290,8 @@ impl Backfill {
         let holders = guard.list_holders(&lower_heights);
         if matches!(error, CatchUpError::BlockUnavailable { .. }) && !holders.is_empty() {
             let epochs = &resources.replica.get_membership().epochs;
-            let own = resources.replica.chain.get_reader().read_holdings();
-            self.anchor_search = Some(AnchorSearch::start(epochs, lower_heights, holders, own, requests));
+            let reader = resources.replica.chain.get_reader();
+            self.anchor_search = Some(AnchorSearch::start(epochs, lower_heights, holders, reader, requests));
         }
     }
 }

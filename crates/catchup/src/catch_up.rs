@@ -168,7 +168,7 @@ impl CatchUp {
         self.requests.set_time(now_us);
         let membership = self.resources.replica.get_membership();
         if let SyncRequest::Holdings { nonce } | SyncRequest::BasicHoldings { nonce } = request {
-            return self.guard.handle_statement(&membership.roster.nodes, from, nonce, reply);
+            return self.guard.handle_statement(&self.resources.replica, from, nonce, reply);
         }
         if let SyncRequest::BlockHash { height } = request {
             return self.confirmer.handle_reply(from, height, reply);

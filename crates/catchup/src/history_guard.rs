@@ -105,12 +105,18 @@ impl HistoryGuard {
 
     pub fn handle_statement(
         &mut self,
-        committee: &Committee,
+        replica: &Replica,
         peer: NodeIndex,
         nonce: [u8; 32],
         reply: SyncReply,
     ) {
-        if self.poll.record_statement(committee, peer, nonce, reply) && self.is_waiting() {
+        if !self.poll.record_statement(&replica.get_membership().roster.nodes, peer, nonce, reply) {
+            return;
+        }
+        let replaced_times_us = replica.chain.get_reader().list_replaced_times();
+        let timestamp_us = self.poll.review_statement(peer, &replaced_times_us);
+        replica.peer_timestamps_us.lock().extend(timestamp_us.map(|it| (peer, it)));
+        if self.is_waiting() {
             self.next_assessment_us = 0;
         }
     }

@@ -1,6 +1,7 @@
 //! Signed statements of which blocks a node holds, and the periodic requests for them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use attestlog_types::holdings::Holdings;
 use attestlog_types::{Committee, Domain, NodeIndex, Signature, SigningKey};
@@ -75,6 +76,20 @@ impl StatementPoll {
 
     pub fn iter_holdings(&self) -> impl Iterator<Item = (NodeIndex, &Holdings)> {
         self.statements.iter().map(|(peer, (holdings, _))| (*peer, holdings))
+    }
+
+    /// Withdraws the copies in the statement of `peer` if its final block is in one of `replaced_times_us`, as that
+    /// node will once it learns of its fork. Returns the timestamp of that block.
+    pub fn review_statement(
+        &mut self,
+        peer: NodeIndex,
+        replaced_times_us: &[RangeInclusive<u64>],
+    ) -> Option<u64> {
+        let (stated, _) = self.statements.get_mut(&peer)?;
+        if replaced_times_us.iter().any(|it| it.contains(&stated.final_timestamp_us)) {
+            stated.withdraw_copies();
+        }
+        Some(stated.final_timestamp_us)
     }
 
     pub fn expire_statements(&mut self, now_us: u64) {

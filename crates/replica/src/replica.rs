@@ -28,6 +28,8 @@ pub struct Replica {
     /// Only a sequencer uses it.
     pub intake: Mutex<Intake>,
     pub trace_hook: TraceHook,
+    /// The timestamp of each peer's final block, from its last statement of holdings.
+    pub peer_timestamps_us: Mutex<BTreeMap<NodeIndex, u64>>,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
     pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
     /// The votes of the finality certificates that callers supplied most recently, newest first.
@@ -45,6 +47,7 @@ impl Replica {
             final_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
             intake: Mutex::new(Intake::new(membership.own.id, IntakeLimits::default(), 0)),
             trace_hook: TraceHook::default(),
+            peer_timestamps_us: Mutex::default(),
             genesis,
             node: membership.own.id,
             role: membership.own.role,

@@ -33,6 +33,8 @@ pub(crate) struct HistoryPolicy {
     pub quarantined_ranges: Vec<RangeInclusive<u64>>,
     /// Every height that the archive has had a file for.
     pub listed_archive_ranges: Vec<RangeInclusive<u64>>,
+    /// See [`LogReader::set_stated_times`].
+    pub stated_times_us: Vec<RangeInclusive<u64>>,
 }
 
 impl HistoryPolicy {
@@ -125,8 +127,7 @@ impl LogReader {
         let flatten = |lists: [&Vec<_>; 3]| lists.into_iter().flatten().cloned().collect::<Vec<_>>();
         holdings.unreadable_ranges = limit_ranges(subtract_ranges(flatten(file_ranges), flatten(settled)));
         if state.fork_height.is_some() {
-            (holdings.held_ranges, holdings.archived_ranges) = Default::default();
-            (holdings.unconfirmed_ranges, holdings.replaced_times_us) = Default::default();
+            holdings.withdraw_copies();
         }
         drop(state);
         if let Some(height) = expiry_us.and_then(|expiry_us| self.find_expired_height(&ranges, expiry_us)) {

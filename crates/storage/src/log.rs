@@ -13,7 +13,7 @@ use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-pub(crate) use self::replaced_times::ReplacedTimes;
+use self::replaced_times::ReplacedTimes;
 pub(crate) use self::unconfirmed::{UnconfirmedBlock, UnconfirmedList};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};
@@ -82,6 +82,8 @@ pub(crate) struct Log {
     lock: Option<DirectoryLock>,
     /// The last one written. Its lock orders the writes.
     pub stored_manifest: Mutex<Option<Manifest>>,
+    /// Likewise.
+    stored_replaced_times: Mutex<ReplacedTimes>,
     pub seal_queue: Mutex<SealQueue>,
     /// By background task, why its last step could not proceed.
     pub maintenance_problems: Mutex<BTreeMap<&'static str, String>>,
@@ -248,6 +250,7 @@ impl Log {
             state: RwLock::new(state),
             lock,
             stored_manifest: Mutex::default(),
+            stored_replaced_times: Mutex::default(),
             seal_queue: Mutex::new(SealQueue::new(cache_bytes)),
             maintenance_problems: Mutex::default(),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),

@@ -85,6 +85,12 @@ impl Holdings {
         self.lifetime_ms.or(is_permanent.then_some(PERMANENT_LIFETIME_MS))
     }
 
+    /// Makes a node whose log has forked claim nothing.
+    pub fn withdraw_copies(&mut self) {
+        (self.held_ranges, self.archived_ranges) = Default::default();
+        (self.unconfirmed_ranges, self.replaced_times_us) = Default::default();
+    }
+
     /// Returns whether the node's log or archive holds any of `heights`.
     pub fn stores_any(&self, heights: &RangeInclusive<u64>) -> bool {
         has_overlap(&self.held_ranges, heights) || has_overlap(&self.archived_ranges, heights)

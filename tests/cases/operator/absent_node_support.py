@@ -45,6 +45,13 @@ def restore_around_node(cluster, absent_name, *, is_paused=False, is_ahead=False
     return lost_payment
 
 
+def wait_until_recovery_is_known(cluster, absent_name):
+    """A node that was not recovered itself learns of the recovery within seconds, and no interface shows that."""
+    for name in set(cluster.list_nodes()) - {absent_name}:
+        path = cluster.path / "data" / name / "segments/replaced-times"
+        wait_until(path.exists, 30, f"{name} has not recorded the recovery")
+
+
 def list_forked_nodes(cluster):
     return [name for name in cluster.list_nodes() if "fork" in list_problem_kinds(cluster, name)]
 

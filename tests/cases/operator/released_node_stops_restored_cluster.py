@@ -6,11 +6,10 @@ run the new binary. With `--control` it starts on an empty disk.
 
 import time
 
-from absent_node_support import STAKES, check_restart_without_node, restore_around_node
+from absent_node_support import STAKES, check_restart_without_node, restore_around_node, wait_until_recovery_is_known
 from case_support import BINARY, find_binary, run_case
 from operator_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["release-0.2.0"]
 RELEASED_BINARY = find_binary("ATTESTLOG_BIN_CF09303")
 NODE = "verifier-4"
@@ -20,6 +19,7 @@ def find_faults():
     with start_cluster(STAKES, verifiers=5, binary=RELEASED_BINARY) as cluster:
         cluster.binary = BINARY
         restore_around_node(cluster, NODE, is_ahead=True)
+        wait_until_recovery_is_known(cluster, NODE)
         cluster.run_command("cluster", "start", NODE, binary=RELEASED_BINARY)
         time.sleep(4)
         cluster.run_command("cluster", "stop", "gateway", "--grace-period=1s")

@@ -3,7 +3,7 @@
 //! A blocking set includes a correct verifier, so the hash that it states for a height is the certified one. Where the
 //! verifiers no longer hold the height, they still know the times whose blocks a recovery has replaced.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use attestlog_storage::StorageError;
@@ -18,6 +18,8 @@ use crate::{Output, SyncReply, SyncRequest};
 /// The interval between two rounds of requests doubles from `HEDGE_DELAY_US` up to this.
 const MAX_ROUND_INTERVAL_US: u64 = 8_000_000;
 const MAINTENANCE_INTERVAL_US: u64 = 1_000_000;
+/// A recovery records two instants.
+const MAX_CHECKED_TIMES: usize = 2;
 const TASK: &str = "confirming older blocks";
 
 /// The verifiers' blocks at the height of one of this node's.
@@ -124,7 +126,7 @@ impl BlockConfirmer {
         if !is_syncing && reader.get_fork_height().is_none() && now_us >= self.next_maintenance_us {
             self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
             result = (result.and(resources.maintenance.maintain_unconfirmed_blocks()))
-                .and(adopt_replaced_times(resources, guard))
+                .and(adopt_replaced_times(resources, guard, now_us))
                 .and(self.confirm_unreplaced_block(resources, guard));
             reader.set_maintenance_problem(TASK, result.err().map(|error| error.to_string()));
         } else if let Err(error) = result {
@@ -164,15 +166,28 @@ impl BlockConfirmer {
         };
         let (own, committee) = (reader.read_holdings(), membership.epochs.get_latest());
         let is_accepted = |height| has_overlap(&own.accepted_losses, &(height..=height));
-        let mut times_us = iter_stated_times(guard).chain(own.replaced_times_us.iter().cloned());
-        if times_us.any(|times_us| times_us.contains(&header.timestamp_us)) {
-            return match is_accepted(poll.height) {
-                true => Ok(()),
-                false => Err(StorageError::InvalidArgument(format!(
-                    "a peer states that a recovery has replaced the stored block at height {}, so the blocks up to \
-                     it stay hidden; move the data directory aside, and start the node with an empty one",
-                    poll.height
-                ))),
+        // Any one member suffices, since only an observer may have kept its disk since an earlier recovery.
+        let stated = guard.iter_holdings().map(|(peer, it)| (Some(peer), &it.replaced_times_us));
+        for (peer, times_us) in [(None, &own.replaced_times_us)].into_iter().chain(stated) {
+            let mut results = times_us.iter().map(|it| reader.has_unconfirmed_block_in(it));
+            if !results.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))? {
+                continue;
+            }
+            let claim = format!("a recovery has replaced the stored block at height {}", poll.height);
+            let message = match peer.map(|peer| membership.roster.format_name(peer)) {
+                Some(name) => format!(
+                    "{name} states that {claim}, so the blocks up to it stay hidden while {name} runs; too few \
+                     verifiers state the same"
+                ),
+                None => format!(
+                    "{claim}, so the blocks up to it stay hidden; move the data directory aside, and start the node \
+                     with an empty one"
+                ),
+            };
+            return if is_accepted(poll.height) {
+                Ok(())
+            } else {
+                Err(StorageError::InvalidArgument(message))
             };
         }
         let has_quorum = |is_counted: fn(&Holdings) -> bool| {
@@ -193,15 +208,34 @@ impl BlockConfirmer {
     }
 }
 
-/// Any one member suffices: a single recovered verifier can complete a quorum, and only an observer may have kept its disk
-/// since an earlier recovery. A false statement only keeps blocks hidden that no hash confirms.
-fn iter_stated_times(guard: &HistoryGuard) -> impl Iterator<Item = RangeInclusive<u64>> {
-    guard.iter_holdings().flat_map(|(_, stated)| stated.replaced_times_us.iter().cloned())
-}
-
-/// Makes the knowledge of a recovery outlast wipes and changes of the members. A future time would let a faulty
-/// member affect the blocks that follow its removal.
-fn adopt_replaced_times(resources: &Resources, guard: &HistoryGuard) -> Result<(), StorageError> {
-    let (head, stated) = (resources.replica.chain.get_head(), iter_stated_times(guard));
-    resources.maintenance.add_replaced_times(stated.filter(|times_us| *times_us.end() <= head.timestamp_us))
+/// Makes the knowledge of a recovery outlast wipes and changes of the members. It stores only what no minority can
+/// make up: a pause that the own log shows, or one that a blocking set states.
+fn adopt_replaced_times(
+    resources: &Resources,
+    guard: &HistoryGuard,
+    now_us: u64,
+) -> Result<(), StorageError> {
+    let (reader, membership) = (resources.replica.chain.get_reader(), resources.replica.get_membership());
+    let (own, committee) = (reader.list_replaced_times(), membership.epochs.get_latest());
+    let (mut stakes, mut checked_times_us) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
+    for (peer, stated) in guard.iter_holdings() {
+        let is_known = |times_us: &RangeInclusive<u64>| {
+            let index = own.partition_point(|it| it.end() < times_us.end());
+            own.get(index).is_some_and(|it| it.start() <= times_us.start())
+        };
+        let new_times_us = Vec::from_iter(stated.replaced_times_us.iter().filter(|it| !is_known(it)));
+        for times_us in &new_times_us {
+            *stakes.entry((*times_us.start(), *times_us.end())).or_default() += committee.get_stake(peer);
+        }
+        // A check reads headers, so a peer gets only a few in each step.
+        let first_index =
+            (now_us / MAINTENANCE_INTERVAL_US) as usize * MAX_CHECKED_TIMES % new_times_us.len().max(1);
+        let checked = new_times_us.iter().cycle().skip(first_index).take(MAX_CHECKED_TIMES);
+        checked_times_us.extend(checked.map(|it| *it.start()));
+    }
+    reader.set_stated_times(stakes.keys().map(|(start_us, end_us)| *start_us..=*end_us).collect());
+    let agreed = stakes.into_iter().filter(|(_, stake)| committee.is_blocking(*stake));
+    let pauses = (agreed.map(|((start_us, end_us), _)| start_us..=end_us))
+        .chain(checked_times_us.into_iter().filter_map(|time_us| reader.find_pause(time_us)));
+    resources.maintenance.add_replaced_times(pauses.filter(|it| it.start() < it.end()).collect::<Vec<_>>())
 }

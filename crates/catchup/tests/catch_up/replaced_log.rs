@@ -6,9 +6,9 @@ use std::sync::Arc;
 use attestlog_catchup::{HoldingStatement, Shortage, SyncReply, SyncRequest, answer_request};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_storage::CrashMode;
-use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::holdings::{Holdings, subtract_ranges};
 use attestlog_types::state::generate_accounts;
-use attestlog_types::{Block, Certificate, Operation, TransferId};
+use attestlog_types::{Block, Certificate, NodeIndex, Operation, TransferId};
 
 use crate::backfill::{create_cluster_with_gap, lose_heights};
 use crate::cluster::{Cluster, ReplyFilter, SECOND_US};
@@ -169,17 +169,121 @@ fn old_blocks_are_confirmed_by_a_link_a_blocking_set_or_an_accepted_loss() {
 
 /// Like `lose_heights` from height 1, and the peers' statements admit it.
 fn create_pruned_filter(cluster: &Cluster, last_height: u64) -> ReplyFilter {
+    create_statement_filter(cluster, last_height, |_, _| {})
+}
+
+/// Like `create_pruned_filter`, and `edit` changes each statement.
+fn create_statement_filter(
+    cluster: &Cluster,
+    last_height: u64,
+    edit: impl Fn(NodeIndex, &mut Holdings) + 'static,
+) -> ReplyFilter {
     let (committee, keys) = (cluster.keys.committee.clone(), cluster.keys.node_keys.clone());
     let mut filter = lose_heights(1..=last_height);
     Box::new(move |peer, request, reply| match (request, reply) {
         (SyncRequest::Holdings { nonce }, SyncReply::Holdings(statement)) => {
             let mut holdings = statement.holdings;
             holdings.held_ranges = subtract_ranges(holdings.held_ranges, [1..=last_height]);
+            edit(peer, &mut holdings);
             let statement = HoldingStatement::sign(&committee, &keys[usize::from(peer)], nonce, holdings);
             Some(SyncReply::Holdings(Box::new(statement)))
         }
         (_, reply) => filter(peer, request, reply),
     })
+}
+
+fn get_time_us(cluster: &Cluster, height: usize) -> u64 {
+    cluster.blocks[height - 1].0.get_header().timestamp_us
+}
+
+/// Verifier 0 has synced the state, and hides heights 1 to 8. Each of `peers` states `times_us` as replaced.
+fn create_cluster_with_statement(
+    peers: &'static [NodeIndex],
+    times_us: impl Fn(&Cluster) -> RangeInclusive<u64>,
+) -> Cluster {
+    let mut cluster = Cluster::with_protocol_version(8, 100, Some(3));
+    let times_us = times_us(&cluster);
+    cluster.filter = create_statement_filter(&cluster, 50, move |peer, stated| {
+        stated.replaced_times_us.extend(peers.contains(&peer).then(|| times_us.clone()));
+    });
+    cluster.sync_state();
+    cluster.run_for(10 * SECOND_US);
+    cluster
+}
+
+#[test]
+fn replaced_times_of_one_peer_are_not_stored_and_end_with_its_statement() {
+    let mut cluster = create_cluster_with_statement(&[1], |cluster| 1..=get_time_us(cluster, 9));
+    assert_hides_old_blocks(&cluster, cluster.get_first_operation(6).id);
+    let reader = cluster.nodes[0].store.reader.clone();
+    assert!(reader.list_maintenance_problems()[0].contains("verifier-1 states that a recovery has replaced"));
+    assert_eq!(reader.list_replaced_times(), []);
+    let mut filter = create_pruned_filter(&cluster, 50);
+    cluster.filter = Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer != 1));
+    cluster.run_until(|_| reader.read_block(1).is_ok());
+}
+
+/// Known limit: an honest node that alone has kept its disk since a recovery makes the same statement.
+#[test]
+#[should_panic(expected = "the liar hides the blocks")]
+fn running_liar_does_not_keep_blocks_below_a_gap_hidden() {
+    let cluster = create_cluster_with_statement(&[1], |cluster| 1..=get_time_us(cluster, 9));
+    assert!(cluster.nodes[0].store.reader.read_block(1).is_ok(), "the liar hides the blocks");
+}
+
+#[test]
+fn replaced_blocks_stay_hidden_if_the_new_log_began_before_the_last_of_them() {
+    let cluster = create_cluster_with_statement(&[1, 2], |cluster| {
+        get_time_us(cluster, 5) + 1..=get_time_us(cluster, 7) - 1
+    });
+    assert_hides_old_blocks(&cluster, cluster.get_first_operation(6).id);
+}
+
+/// Known limit: both logs then have blocks at all the same times, and no node holds a hash that tells them apart.
+#[test]
+#[should_panic(expected = "the replaced block is served")]
+fn replaced_blocks_stay_hidden_if_the_new_log_began_before_the_first_of_them() {
+    let mut cluster = Cluster::with_protocol_version(5, 100, Some(3));
+    for (block, certificate) in build_replaced_blocks(&cluster, 6..=8) {
+        cluster.nodes[0].apply_block(&block, &certificate);
+    }
+    let kept_us = get_time_us(&cluster, 5);
+    for node in &cluster.nodes[1..] {
+        node.store.maintenance.record_recovery(kept_us, kept_us - 1).unwrap();
+        node.store.maintenance.run_step().unwrap();
+    }
+    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.sync_state();
+    cluster.run_for(10 * SECOND_US);
+    assert!(cluster.nodes[0].store.reader.read_block(6).is_err(), "the replaced block is served");
+}
+
+#[test]
+fn own_log_decides_which_of_the_times_of_one_peer_are_stored() {
+    let mut cluster = Cluster::new(30, 0);
+    cluster.active_chunk_count = 0;
+    let times_us = [5, 6, 20].map(|height| get_time_us(&cluster, height));
+    cluster.nodes[4].store.maintenance.add_replaced_times([times_us[0] + 7..=times_us[2]]).unwrap();
+    cluster.run_for(5 * SECOND_US);
+    assert_eq!(cluster.nodes[0].store.reader.list_replaced_times(), [times_us[0] + 1..=times_us[1] - 1]);
+}
+
+#[test]
+fn holdings_of_a_peer_on_a_replaced_log_do_not_count() {
+    for is_replaced in [false, true] {
+        let mut cluster = create_cluster_with_gap(300);
+        let pause_us = get_time_us(&cluster, 250) + 1..=get_time_us(&cluster, 251) - 1;
+        let final_timestamp_us = *pause_us.start() - u64::from(!is_replaced);
+        cluster.nodes[0].store.maintenance.add_replaced_times([pause_us]).unwrap();
+        cluster.filter = create_statement_filter(&cluster, 200, move |peer, stated| {
+            if peer == 4 {
+                (stated.held_ranges, stated.final_timestamp_us) = (vec![1..=250], final_timestamp_us);
+            }
+        });
+        cluster.run_for(5 * SECOND_US);
+        let ranges = cluster.catch_up.get_ranges_at_risk().unwrap();
+        assert_eq!(ranges.iter().any(|it| it.shortage == Shortage::NoCopy), is_replaced, "{ranges:?}");
+    }
 }
 
 #[test]
@@ -217,16 +321,16 @@ fn peers_of_an_earlier_release_confirm_old_blocks_only_with_an_accepted_loss() {
 fn accepted_loss_confirms_no_block_that_a_recovery_has_replaced() {
     let (mut cluster, id) = create_forked_cluster(100);
     let replaced_us = cluster.nodes[0].store.reader.get_final_header().timestamp_us;
-    cluster.nodes[1].store.maintenance.add_replaced_times([replaced_us..=replaced_us]).unwrap();
-    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.filter = create_statement_filter(&cluster, 50, move |peer, stated| {
+        stated.replaced_times_us.extend((peer < 3).then_some(replaced_us..=replaced_us + 1));
+    });
     cluster.sync_state();
     cluster.run_for(5 * SECOND_US);
     let range = &cluster.catch_up.get_ranges_at_risk().unwrap()[0];
     assert_eq!((range.heights.clone(), range.shortage), (1..=8, Shortage::UnconfirmedCopy));
 
-    // Verifier 0 has adopted the time, and needs the recovered verifier no longer.
-    let mut filter = create_pruned_filter(&cluster, 50);
-    cluster.filter = Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer != 1));
+    // Verifier 0 has adopted the times, and needs the statements no longer.
+    cluster.filter = create_pruned_filter(&cluster, 50);
     cluster.restart_node(0, CrashMode::DropUnsynced);
     cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]);
     cluster.run_for(5 * SECOND_US);

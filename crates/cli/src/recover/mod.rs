@@ -109,8 +109,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     // A node that missed the recovery can then tell its replaced blocks, even after all others have pruned those heights.
     let cluster_time_us = read_cluster_time_us(&directory.get_node_directory(name)).unwrap_or(0);
     let now_us = cluster_time_us.max(UNIX_EPOCH.elapsed()?.as_micros() as u64);
-    let max_skew_us = 1000 * u64::from(membership.committee.max_clock_skew_ms);
-    store.maintenance.record_recovery(survey.find_kept_timestamp_us(lock.as_ref()), now_us, max_skew_us)?;
+    store.maintenance.record_recovery(survey.find_kept_timestamp_us(lock.as_ref()), now_us)?;
     let proofs = membership.epochs.get_proofs(store.reader.get_epochs().get_latest().epoch);
     let blocks = lock.iter().flat_map(|lock| &lock.blocks).cloned().map(Record::Block);
     let certificate = lock.as_ref().map(|lock| &lock.certificate);

@@ -3,6 +3,9 @@
 //! Its certificates are valid, and can outrank the current ones. A peer that adopted one would declare amnesia, store it
 //! as its lock and fetch its state. Only headers tell the logs apart, because the replaced one has earlier timestamps.
 //! So each connection begins with the final header of each end.
+//!
+//! A node of release 0.2.0 sends none, and a peer without a block of the new log relays what it hears. So once the log
+//! has passed a recovery, a peer's certificates count only after it has stated a final block that follows that recovery.
 
 use attestlog_consensus::{Input, Message, Recipients, StallReason};
 use attestlog_replica::Replica;
@@ -10,6 +13,47 @@ use attestlog_types::{FinalityProof, NodeIndex};
 
 use super::Driver;
 use crate::{Host, PeerFrame};
+
+/// A comparison may read the disk. A peer announces its head twice for each connection.
+const MAX_COMPARISONS_PER_SECOND: u32 = 16;
+
+/// What is known about a peer's log.
+#[derive(Default)]
+pub(super) struct PeerLog {
+    /// Its last announced head is of a replaced log.
+    is_replaced: bool,
+    /// Unverified.
+    announced_head: Option<FinalityProof>,
+    /// It has shown on this connection that it has missed no known recovery.
+    is_current: bool,
+    /// The monotonic second of the last comparison, and how many that second has had.
+    comparisons: (u64, u32),
+}
+
+impl PeerLog {
+    fn admit_comparison(&mut self, now_us: u64) -> bool {
+        let (second, count) = (now_us / 1_000_000, self.comparisons.1);
+        self.comparisons = (second, if second == self.comparisons.0 { count.saturating_add(1) } else { 1 });
+        self.comparisons.1 <= MAX_COMPARISONS_PER_SECOND
+    }
+}
+
+/// Returns whether `message` can hold signatures of other nodes than its sender.
+fn has_certificates(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Certificate(_)
+            | Message::Certificates(_)
+            | Message::EndTerm { .. }
+            | Message::Timeout(_)
+            | Message::BlockingTimeouts(_)
+            | Message::Handover(_)
+            | Message::HandshakeReply(_)
+            | Message::FinalBlocks { .. }
+            | Message::Evidence(_)
+            | Message::Skip(_)
+    )
+}
 
 /// Returns the frame that must precede every consensus message on a connection.
 pub fn create_head_frame(replica: &Replica) -> PeerFrame {
@@ -39,9 +83,34 @@ impl Driver {
             Input::Message { from, message: Message::FinalHead(proof) } => {
                 self.compare_head(host, *from, proof)
             }
-            Input::Message { from, .. } if self.replaced_peers.contains(from) => None,
+            Input::Message { from, .. } if self.peer_logs.get(from).is_some_and(|it| it.is_replaced) => None,
+            Input::PeerDisconnected(peer) => {
+                self.peer_logs.entry(*peer).or_default().is_current = false;
+                Some(input)
+            }
             _ => Some(input),
         }
+    }
+
+    /// Returns false for a message with certificates from a peer that may have missed a recovery.
+    pub(super) fn accepts_certificates(&mut self, peer: NodeIndex, message: &Message) -> bool {
+        let (replica, log) = (&self.replica, self.peer_logs.entry(peer).or_default());
+        if !log.is_current {
+            let announced_us = log.announced_head.as_ref().map(|it| it.header.timestamp_us);
+            let peer_us =
+                replica.peer_timestamps_us.lock().get(&peer).copied().max(announced_us).unwrap_or(0);
+            let own_us = replica.chain.get_head().timestamp_us;
+            let replaced_times_us = replica.chain.get_reader().list_replaced_times();
+            log.is_current = !replaced_times_us.iter().any(|it| (peer_us..own_us).contains(it.end()));
+        }
+        log.is_current || !has_certificates(message)
+    }
+
+    /// This node's own boundaries may be replaced too, so they must not bound the epoch's heights.
+    fn is_certified(&self, proof: &FinalityProof) -> bool {
+        let (epochs, epoch) = (&self.membership.epochs, proof.get_certified_header().epoch);
+        epochs.check_current_keys(epoch).is_ok()
+            && epochs.get_committee(epoch).is_some_and(|it| proof.verify(it).is_ok())
     }
 
     fn compare_head(
@@ -50,40 +119,90 @@ impl Driver {
         peer: NodeIndex,
         proof: &FinalityProof,
     ) -> Option<Input> {
-        let (chain, header) = (&self.replica.chain, &proof.header);
-        let head = chain.get_head_proof();
-        if is_replaced_by(&head, proof) {
-            // This node's own boundaries may be replaced too, so they must not bound the epoch's heights.
-            let (epochs, epoch) = (&self.membership.epochs, proof.get_certified_header().epoch);
-            epochs.check_current_keys(epoch).ok()?;
-            proof.verify(epochs.get_committee(epoch)?).ok()?;
-            return Some(Input::ForkDetected { height: header.height.min(head.header.height) });
-        }
-        // A peer of an ended epoch could not verify the reply. Its certificates have no effect, and it needs the proofs.
-        let is_current_epoch = header.epoch >= head.header.epoch;
-        // The verdict needs no certificate, since it affects only the sender.
-        let replacement = if !is_current_epoch {
-            None
-        } else if is_replaced_by(proof, &head) {
-            Some(head)
-        } else {
-            let is_replaced =
-                chain.read_header(header.height).is_ok_and(|it| it.timestamp_us > header.timestamp_us);
-            is_replaced.then(|| chain.read_finality_proof(header.height).ok()).flatten()
-        };
-        let Some(replacement) = replacement else {
-            self.replaced_peers.remove(&peer);
+        // The peer may have returned with another disk.
+        self.replica.peer_timestamps_us.lock().remove(&peer);
+        let log = self.peer_logs.entry(peer).or_default();
+        (log.announced_head, log.is_current) = (Some(proof.clone()), false);
+        if !log.admit_comparison(host.read_clocks().monotonic_us) {
             return None;
+        }
+        let (head, header) = (self.replica.chain.get_head_proof(), &proof.header);
+        if is_replaced_by(&head, proof) {
+            let height = header.height.min(head.header.height);
+            return self.is_certified(proof).then_some(Input::ForkDetected { height });
+        }
+        let is_later = header.timestamp_us > head.header.timestamp_us;
+        // A peer of an ended epoch could not verify the reply. Its certificates have no effect, and it needs the proofs.
+        let replacement =
+            (header.epoch >= head.header.epoch).then(|| self.find_replacement(proof, head)).flatten();
+        match replacement {
+            Some(replacement) => self.ignore_peer(host, peer, replacement),
+            None => self.peer_logs.entry(peer).or_default().is_replaced = false,
+        }
+        // The other peers have followed this node's log since they announced their heads.
+        is_later.then(|| self.review_earlier_heads(host, proof)).flatten()
+    }
+
+    /// Returns a final header that shows that `proof` is of a replaced log. `proof` needs no certificate, since the
+    /// verdict affects only its sender.
+    fn find_replacement(&self, proof: &FinalityProof, head: FinalityProof) -> Option<FinalityProof> {
+        let (chain, header) = (&self.replica.chain, &proof.header);
+        if is_replaced_by(proof, &head) {
+            return Some(head);
+        }
+        if chain.read_header(header.height).is_ok_and(|it| it.timestamp_us > header.timestamp_us) {
+            return chain.read_finality_proof(header.height).ok();
+        }
+        let announced = self.peer_logs.values().filter_map(|log| log.announced_head.as_ref());
+        let later = announced.filter(|it| it.header.timestamp_us > head.header.timestamp_us);
+        later.filter(|it| is_replaced_by(proof, it)).find(|it| self.is_certified(it)).cloned()
+    }
+
+    /// A node without a block of the new log can tell a replaced head only by another peer's, such as `proof`. If it
+    /// has adopted that head's certificate by then, it must stop, or it would relay that.
+    fn review_earlier_heads(&mut self, host: &mut impl Host, proof: &FinalityProof) -> Option<Input> {
+        let accepted = self.peer_logs.iter().filter(|(_, log)| !log.is_replaced);
+        let replaced: Vec<_> = (accepted
+            .filter_map(|(peer, log)| Some((*peer, log.announced_head.as_ref()?))))
+        .filter(|(_, head)| head.header.epoch >= proof.header.epoch && is_replaced_by(head, proof))
+        .map(|(peer, head)| (peer, head.clone()))
+        .collect();
+        if replaced.is_empty() || !self.is_certified(proof) {
+            return None;
+        }
+        replaced.iter().for_each(|(peer, _)| self.ignore_peer(host, *peer, proof.clone()));
+        let status = self.get_status();
+        let is_adopted = |head: &FinalityProof| {
+            (status.final_height + 1..=status.certified_height).contains(&head.header.height)
+                && self.is_certified(head)
         };
-        if self.replaced_peers.insert(peer) {
+        let (_, head) = replaced.iter().find(|(_, head)| is_adopted(head))?;
+        Some(Input::ForkDetected { height: head.header.height.min(proof.header.height) })
+    }
+
+    fn ignore_peer(&mut self, host: &mut impl Host, peer: NodeIndex, replacement: FinalityProof) {
+        let log = self.peer_logs.entry(peer).or_default();
+        if !std::mem::replace(&mut log.is_replaced, true) {
+            let height = log.announced_head.as_ref().map_or(0, |it| it.header.height);
             let name = self.membership.roster.format_name(peer);
-            tracing::error!(
-                "ignoring {name}, whose final block at height {} is of a replaced log",
-                header.height
-            );
+            tracing::error!("ignoring {name}, whose final block at height {height} is of a replaced log");
         }
         let reply = Message::FinalHead(Box::new(replacement));
         self.peers.send_message(host, host.read_clocks().monotonic_us, Recipients::Node(peer), reply);
-        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_second_admits_a_limited_number_of_comparisons() {
+        let mut log = PeerLog::default();
+        for start_us in [5_000_000, 6_000_000] {
+            let admitted_count =
+                (0..1_000).filter(|index| log.admit_comparison(start_us + 100 * index)).count();
+            assert_eq!(admitted_count, MAX_COMPARISONS_PER_SECOND as usize);
+        }
     }
 }

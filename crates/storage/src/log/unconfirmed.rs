@@ -10,6 +10,7 @@ use attestlog_types::{Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Log, LogState};
+use crate::catalog::HeldRange;
 use crate::container::{ContainerReader, ContainerWriter, Footer};
 use crate::error::Result;
 use crate::file_system::OpenMode;
@@ -127,6 +128,27 @@ impl LogReader {
         drop(state);
         let segment = segment.filter(|segment| segment.range.last_height == height);
         segment.map(|segment| self.log.read_segment_header(segment, height)).transpose()
+    }
+
+    /// Returns whether [`Self::get_unconfirmed_block`] would confirm a block with a timestamp in `times_us`. The last block
+    /// alone does not tell, because the clocks of the recovered log may be behind it.
+    pub fn has_unconfirmed_block_in(&self, times_us: &RangeInclusive<u64>) -> Result<bool> {
+        let state = self.log.state.read();
+        let mut heights = state.unconfirmed.blocks.iter().rev().map(|block| block.height);
+        let (last_height, lower_height) = (heights.next().unwrap_or(0), heights.next().unwrap_or(0));
+        let is_reached =
+            |it: &HeldRange| it.last_timestamp_us >= *times_us.start() && it.last_height > lower_height;
+        let is_match = |it: &Header| {
+            (lower_height + 1..=last_height).contains(&it.height) && times_us.contains(&it.timestamp_us)
+        };
+        let unsealed = state.chain.iter_final_from(|it| is_reached(&HeldRange::from_header(it))).next();
+        if unsealed.into_iter().chain([state.chain.get_sealed()]).any(|entry| is_match(&entry.header)) {
+            return Ok(true);
+        }
+        let segment = state.catalog.get_hidden_segments().iter().find(|it| is_reached(&it.range)).copied();
+        drop(state);
+        let Some(segment) = segment else { return Ok(false) };
+        Ok(self.log.read_frame_headers(segment, is_reached)?.1.headers.iter().any(is_match))
     }
 
     /// Returns the height at which a certified log contradicts this one, if that is known.

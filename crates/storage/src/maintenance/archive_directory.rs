@@ -46,6 +46,24 @@ impl ArchiveSegments {
         Ok((frame.headers[frame.get_index(height)], frame.find_certificate(height).cloned()))
     }
 
+    /// Returns the height of a block of `run` whose timestamp is in one of `times_us`.
+    fn find_block_in_times(&self, run: &HeldRange, times_us: &[RangeInclusive<u64>]) -> Result<Option<u64>> {
+        let overlaps_run = |it: &&RangeInclusive<u64>| {
+            *it.start() <= run.last_timestamp_us && *it.end() >= run.first_timestamp_us
+        };
+        for times_us in times_us.iter().filter(overlaps_run) {
+            let start_us = run.first_timestamp_us.max(*times_us.start());
+            let mut ranges = self.ranges.iter().filter(|it| it.first_height >= run.first_height);
+            let Some(range) = ranges.find(|it| it.last_timestamp_us >= start_us) else { continue };
+            let file = SegmentFile::open(&self.directory, *range, OpenMode::Read, self.cluster_id)?;
+            let frame = file.read_headers(file.find_frame(|frame| frame.last_timestamp_us >= start_us))?;
+            if let Some(header) = frame.headers.iter().find(|it| times_us.contains(&it.timestamp_us)) {
+                return Ok(Some(header.height));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the blocks of one frame up to `last_height`, with their kept certificates.
     pub fn read_frame(&self, last_height: u64) -> Result<Vec<(Bytes, Option<Certificate>)>> {
         let (file, index, frame) = self.open_frame(last_height)?;
@@ -258,11 +276,17 @@ impl ArchiveDirectory {
                     });
                 }
                 run.extend_to(&HeldRange::from_header(&archived));
-            } else if context.log.state.read().replaced_times.contains_time(run.last_timestamp_us) {
-                return Err(StorageError::ForeignArchive {
-                    path: self.directory.path.clone(),
-                    height: run.last_height,
-                });
+            } else if let Some(height) =
+                self.segments.find_block_in_times(&run, &context.reader.list_replaced_times())?
+            {
+                return Err(StorageError::ForeignArchive { path: self.directory.path.clone(), height });
+            } else if self
+                .segments
+                .find_block_in_times(&run, &context.reader.list_doubtful_times())?
+                .is_some()
+            {
+                // One peer's statement must not suspend the pruning.
+                continue;
             } else if run.last_height > context.reader.get_pruned_height()
                 && confirmed.last().is_none_or(|higher| higher.first_height > self.sealed_height)
             {

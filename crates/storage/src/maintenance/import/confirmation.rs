@@ -10,7 +10,7 @@ use attestlog_types::{Hash, Header};
 
 use crate::catalog::Segment;
 use crate::error::{Result, StorageError};
-use crate::log::{ReplacedTimes, UnconfirmedBlock};
+use crate::log::UnconfirmedBlock;
 use crate::maintenance::{Context, Maintenance};
 
 const REPLACED_SUFFIX: &str = ".replaced";
@@ -60,29 +60,13 @@ impl Maintenance {
 
     /// Durably records that this log has no block with a timestamp in `times_us`, and that another log may have.
     pub fn add_replaced_times(&self, times_us: impl IntoIterator<Item = RangeInclusive<u64>>) -> Result<()> {
-        self.update_replaced_times(|stored| stored.join_times(times_us))
+        self.reader.log.update_replaced_times(|times| times.add_times(times_us))
     }
 
-    /// Records a recovery at `now_us` that continues from the block of `kept_us`. It supersedes an earlier recovery that
-    /// would have replaced that block.
-    pub fn record_recovery(&self, kept_us: u64, now_us: u64, max_skew_us: u64) -> Result<()> {
-        self.update_replaced_times(|stored| {
-            let mut times = stored.clone();
-            // Within the skew of a range's end, the block may be one that followed that recovery.
-            times.0.retain(|it| !(it.contains(&kept_us) && it.contains(&(kept_us + 2 * max_skew_us))));
-            times.join_times([kept_us + 1..=now_us + max_skew_us])
-        })
-    }
-
-    fn update_replaced_times(&self, change: impl FnOnce(&ReplacedTimes) -> ReplacedTimes) -> Result<()> {
-        let log = &self.reader.log;
-        let stored = log.state.read().replaced_times.clone();
-        let times = change(&stored);
-        if times != stored {
-            times.write_file(&log.segment_directory, log.genesis.get_cluster_id())?;
-            log.state.write().replaced_times = times;
-        }
-        Ok(())
+    /// Records a recovery at `now_us` that continues from the block of `kept_us`. The first instant misses the pause if a
+    /// node with later blocks returns in time, and the second if this machine's clock is wrong.
+    pub fn record_recovery(&self, kept_us: u64, now_us: u64) -> Result<()> {
+        self.add_replaced_times([kept_us + 1, now_us.max(kept_us + 1)].map(|time_us| time_us..=time_us))
     }
 
     /// Makes a fork survive restarts.

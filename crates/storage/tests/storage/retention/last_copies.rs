@@ -118,7 +118,8 @@ fn archive_file_that_is_lost_before_its_first_listing_is_reported() {
         let pruned_height = store.reader.get_pruned_height();
         store.reader.set_accepted_losses(Vec::from_iter(is_accepted.then_some(1..=pruned_height)));
         run_maintenance(&store, 1).unwrap();
-        assert_eq!(store.reader.list_missing_ranges().is_empty(), is_accepted);
+        let first_missing_height = store.reader.list_missing_ranges().first().map(|range| *range.start());
+        assert_eq!(first_missing_height, (!is_accepted).then_some(1));
     }
 }
 
@@ -181,19 +182,6 @@ fn log_that_is_not_extended_or_has_a_fork_stays_out_of_the_archive() {
 }
 
 #[test]
-fn repeated_recovery_releases_the_times_of_the_blocks_that_it_keeps() {
-    // The second block precedes the first recovery, follows it within the skew, or follows it later.
-    for (kept_us, expected) in
-        [(500, vec![501..=3010]), (1005, vec![101..=3010]), (2000, vec![101..=1010, 2001..=3010])]
-    {
-        let store = Disk::new_sealed(1).open_store().unwrap();
-        store.maintenance.record_recovery(100, 1000, 10).unwrap();
-        store.maintenance.record_recovery(kept_us, 3000, 10).unwrap();
-        assert_eq!(store.reader.read_holdings().replaced_times_us, expected);
-    }
-}
-
-#[test]
 fn archive_stays_stated_after_its_last_block_below_a_gap_is_pruned() {
     let disk = create_pruning_disk(Some("/archive"));
     let mut store = disk.open_store().unwrap();
@@ -203,29 +191,6 @@ fn archive_stays_stated_after_its_last_block_below_a_gap_is_pruned() {
     run_maintenance(&store, 3_000).unwrap();
     assert!(store.reader.read_block(200).is_err());
     assert_eq!(store.reader.read_holdings().archived_ranges[0], 1..=200);
-}
-
-#[test]
-fn archive_keeps_the_replaced_times() {
-    let disk = create_pruning_disk(Some("/archive"));
-    let store = disk.open_store().unwrap();
-    store.maintenance.add_replaced_times([5..=9]).unwrap();
-    write_snapshot(&store, 150).unwrap();
-    run_maintenance(&store, 2_000).unwrap();
-    assert_eq!(disk.open_archive("/archive").unwrap().read_holdings().replaced_times_us, [5..=9]);
-}
-
-#[test]
-fn backup_keeps_the_replaced_times() {
-    let disk = Disk::new_sealed(20);
-    disk.open_store()
-        .unwrap()
-        .maintenance
-        .add_replaced_times((0..300).map(|it| 3 * it..=3 * it + 1))
-        .unwrap();
-    disk.copy_log(DATA_DIRECTORY, "/backup").unwrap();
-    let times_us = disk.open_archive("/backup").unwrap().read_holdings().replaced_times_us;
-    assert_eq!((times_us.len(), &times_us[..2]), (256, &[0..=133, 135..=136][..]));
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# A replaced certificate reached a restored cluster without its header
+
+**Found by** the test of the fix for [a node ahead on a replaced log](bug-replaced-log-ahead.md), and by reading that fix.
+
+**Symptom.** A node that missed a restore returned with release 0.2.0, or first reached a peer with an empty disk. Every verifier became amnesiac.
+
+**Cause.** A peer counted as sound unless its announced header showed otherwise. Release 0.2.0 announces none, and the empty peer's header is the genesis.
+
+**Fix.** Once a node's log has passed a recorded recovery, it takes a peer's certificates only after that peer has stated a later final block, in its first
+frame or its holdings. A node also compares its peers' headers with each other. One that has already adopted a replaced head's certificate stops with `fork`.
+A peer gets 16 comparisons a second, since each may read the disk.
+
+**The first attempt** had only the first rule. The relay then replayed the new log, passed it, and still sent the replaced certificates.
+
+**Rejected.** Choosing the view of `recover` from the elapsed time: views are skipped one by one at 50 ms, so a backup that is a day old would stop the log for over half an hour
+even with terms of 2 s, and failed views pass as fast as they are skipped. A jump needs a new vote, in which verifiers that were not recovered give up their views.
+
+**Cost.** In a cluster with a recorded pause, the certificates of a node that was emptied or runs 0.2.0 are dropped for up to 2 s after it has caught up.
+
+**Still open.** A liar can state any header. Nodes that were not recovered themselves learn of the recovery up to 4 s after the log resumes. A verifier that stopped as a relay keeps the
+replaced lock on its disk, and must be emptied as its status says.
+
+**Tests.** The cases `released_node_stops_restored_cluster`, which now waits until the nodes know of the recovery, and `emptied_peer_relays_replaced_certificate`.

@@ -1,0 +1,27 @@
+# The replaced times came from one clock and from any peer
+
+**Found by** the test of the fix for hidden history, by reading that fix, and by the independent test of the core at ba072926 (the fast clock).
+
+**Symptom.** After a repeated `recover`, or one on a machine with a fast clock, an observer hid its intact log for good, and its status advised emptying it. An intact
+archive was refused. After a `recover` with a slow clock or by 0.2.0, replaced blocks could be confirmed. One lying member could make every node store false times,
+which hid blocks and suspended pruning. A returning node's copies counted until it learned of its fork.
+
+**Cause.** `recover` guessed the range from its machine's clock, and every node stored whatever one peer stated. Nothing compared it with the log.
+
+**Fix.** The range is now always a pause between two consecutive blocks of the log, so it cannot hold a kept block. `recover` records two instants: just after its
+base, and now. A node that holds the blocks around an instant stores that pause. A node stores a peer's range only if its own log shows it, or a blocking set states it.
+Before pruning blocks of protocol version 2, a node records their pauses of over 1 s, which covers 0.2.0. Any block of a hidden or archived range counts, not only
+the last, because the new log's clocks may be behind that one. A statement whose final block lies in a pause claims no copies.
+
+**Rejected.** A proof with each stated range would add a certificate to each, and expire with the epoch's keys. Ignoring a lone statement would confirm replaced blocks
+when only one observer has kept its disk since the recovery.
+
+**Cost.** Pruning reads the headers of version 2 once. Beyond 256 pauses the shortest are dropped.
+
+**Still open,** because no node holds anything that decides it. Each has a test that is expected to fail.
+
+- A lone statement keeps blocks below a gap hidden while its node runs. The status names that node.
+- Release 0.2.0 has also pruned the blocks around its recovery. `accept-loss` of the gap then confirms that log's blocks, and its archive below a hole counts.
+- The recovered cluster's time is behind even the first replaced block, or the returning node has pruned its blocks in the pause.
+
+**Tests.** `crates/storage/tests/storage/retention/replaced_times.rs`, `crates/catchup/tests/catch_up/replaced_log.rs`, and the case `recover_marks_kept_blocks_as_replaced`.
