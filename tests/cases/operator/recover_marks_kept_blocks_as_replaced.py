@@ -1,8 +1,8 @@
 """Blocks that the log keeps must not count as replaced because a first `recover` did not consult their holder.
 
-Trigger: the verifiers are restored, and verifier-0 is recovered `--without` sequencer-0. That machine returns before any
-verifier starts, so the operator repeats `recover` with it, and no block is replaced. observer-0, which alone keeps the whole
-log, returns after the others have pruned its final height. `--control` leaves out the first `recover`.
+Trigger: the verifiers are restored, and verifier-0 is recovered `--without` sequencer-0. That machine returns before
+any verifier starts, so the operator repeats `recover` with it, and no block is replaced. observer-0, which alone keeps
+the whole log, returns after the others have pruned its final height. `--control` leaves out the first `recover`.
 """
 
 import shutil
