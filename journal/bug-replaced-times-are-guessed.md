@@ -24,4 +24,4 @@ when only one observer has kept its disk since the recovery.
 - Release 0.2.0 has also pruned the blocks around its recovery. `accept-loss` of the gap then confirms that log's blocks, and its archive below a hole counts.
 - The recovered cluster's time is behind even the first replaced block, or the returning node has pruned its blocks in the pause.
 
-**Tests.** `crates/storage/tests/storage/retention/replaced_times.rs`, `crates/catchup/tests/catch_up/replaced_log.rs`, and the case `recover_marks_kept_blocks_as_replaced`.
+**Tests.** `crates/storage/tests/storage/retention/replaced_times.rs`, `crates/catchup/tests/catch_up/replaced_log.rs`. The testers' scripts for a repeated `recover` and a fast clock pass too.

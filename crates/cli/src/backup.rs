@@ -33,6 +33,10 @@ pub struct RestoreArguments {
     /// A backup of any node of this cluster.
     #[arg(long, value_name = "DIRECTORY")]
     input: PathBuf,
+    /// End the log at the last certified block up to this height, which `attestlog recover` names if no node can
+    /// execute the later blocks. Those are kept as .damaged files.
+    #[arg(long, value_name = "HEIGHT", requires = "allow_gaps")]
+    last_height: Option<u64>,
 }
 
 #[derive(Args)]
@@ -147,7 +151,7 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
     node.print_summary("backed up", node.copy_log(&source, output, completeness, advice)?, staleness)
 }
 
-pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Result<()> {
+pub fn run_restore(RestoreArguments { node, input, last_height }: &RestoreArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&node.dir)?;
     let (mut epochs, _) = directory.load_valid_epochs()?;
     let result =
@@ -168,6 +172,7 @@ pub fn run_restore(RestoreArguments { node, input }: &RestoreArguments) -> Resul
         (true, false) => Completeness::AllowGaps,
         (true, true) => Completeness::Executable,
     };
+    let completeness = last_height.map_or(completeness, Completeness::UpTo);
     let summary =
         node.copy_log(input, &node.get_data_directory()?, completeness, "Restore another backup")?;
     // The gateway and the tools need the proofs to find the nodes that joined after the genesis.

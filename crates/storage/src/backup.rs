@@ -15,7 +15,7 @@ use attestlog_types::holdings::subtract_ranges;
 
 use self::executable::{find_executable_heights, truncate_copy};
 use crate::archive::open_archive_on;
-use crate::catalog::{Catalog, SEGMENT_DIRECTORY, list_segments, list_uncovered_heights};
+use crate::catalog::{Catalog, SEGMENT_DIRECTORY, coalesce_ranges, list_segments, list_uncovered_heights};
 use crate::chain::Chain;
 use crate::config::StorageConfig;
 use crate::container::ContainerWriter;
@@ -48,7 +48,7 @@ pub struct BackupSummary {
     pub missing_ranges: Vec<RangeInclusive<u64>>,
     /// Whether a node can rebuild the state of `final_height` from this copy alone.
     pub has_state: bool,
-    /// The source's final height, if [`Completeness::Executable`] has ended the copy below it.
+    /// The source's final height, if the copy ends below it.
     pub source_height: Option<u64>,
 }
 
@@ -62,11 +62,13 @@ pub enum Completeness<'a> {
     ExceptLosses(&'a [RangeInclusive<u64>]),
     /// Like `AllowGaps`. If blocks above the snapshot are lost, the copy ends before them, so that a cluster can start.
     Executable,
+    /// Like `AllowGaps`, and the copy ends at the last certified block up to this height.
+    UpTo(u64),
 }
 
 impl Completeness<'_> {
     fn allows_gaps(self) -> bool {
-        matches!(self, Self::AllowGaps | Self::Executable)
+        matches!(self, Self::AllowGaps | Self::Executable | Self::UpTo(_))
     }
 
     /// Returns whether the copy continues without the data that `error` affects.
@@ -222,6 +224,23 @@ fn copy_files(
     let executable_heights =
         find_executable_heights(&source.log.genesis, &copied_ranges, snapshot_header.as_ref());
     summary.has_state = executable_heights.contains(&final_height);
+    if let Completeness::UpTo(last_height) = completeness
+        && last_height < final_height
+    {
+        let run = coalesce_ranges(copied_ranges.iter().copied())
+            .into_iter()
+            .rfind(|it| it.first_height <= last_height);
+        let first_height = run.map_or(1, |it| it.first_height).max(summary.snapshot_height.unwrap_or(0));
+        let heights = first_height..=run.map_or(0, |it| it.last_height.min(last_height));
+        let Some(height) = truncate_copy(source, &segments, heights)? else {
+            let reason =
+                format!("it has no certified block from height {first_height} to height {last_height}");
+            return Err(StorageError::Incomplete { path: source.log.directory.path.clone(), reason });
+        };
+        write_manifest()?;
+        (summary.final_height, summary.source_height) = (height, Some(final_height));
+        summary.has_state = executable_heights.contains(&height);
+    }
     if !summary.has_state
         && completeness == Completeness::Executable
         // Without its snapshot, the log would end at its oldest gap, however long ago that loss was.
@@ -231,7 +250,7 @@ fn copy_files(
         write_manifest()?;
         (summary.final_height, summary.source_height, summary.has_state) = (height, Some(final_height), true);
     }
-    if !summary.has_state && matches!(completeness, Completeness::ExceptLosses(_)) {
+    if !summary.has_state && !completeness.allows_gaps() {
         let reason = "it has no snapshot whose id window and later blocks are whole".into();
         return Err(StorageError::Incomplete { path: source.log.directory.path.clone(), reason });
     }
@@ -293,7 +312,7 @@ impl BackupSummary {
         let lost_ranges = match completeness {
             Completeness::Whole => &[],
             Completeness::ExceptLosses(ranges) => ranges,
-            Completeness::AllowGaps | Completeness::Executable => return None,
+            Completeness::AllowGaps | Completeness::Executable | Completeness::UpTo(_) => return None,
         };
         let missing_ranges = subtract_ranges(self.missing_ranges.clone(), lost_ranges.to_vec());
         if self.final_height == 0 {

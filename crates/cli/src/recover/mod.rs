@@ -94,6 +94,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     let lock = survey.select_lock()?;
     let (height, holder) =
         lock.as_ref().map_or((0, name), |lock| (lock.certificate.vote.height, &lock.holder));
+    survey.check_executable(&directory)?;
     survey.check_no_block_above(height)?;
     let unreachable_nodes = &sources.excluded_names;
     let plan = format!("after view {last_view} ({basis}), from height {height} (held by {holder})");

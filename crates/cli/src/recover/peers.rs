@@ -93,13 +93,24 @@ impl PeerClient {
         nodes: &BTreeSet<NodeIndex>,
         timeout: Duration,
     ) -> BTreeMap<NodeIndex, Option<u64>> {
+        let replies = self.collect_sync_replies(nodes, SyncRequest::ArchiveHeight, timeout).into_iter();
+        let parse_height =
+            |reply| if let SyncReply::ArchiveHeight(height) = reply { Some(height) } else { None };
+        replies.map(|(node, reply)| (node, parse_height(reply))).collect()
+    }
+
+    pub fn collect_sync_replies(
+        &self,
+        nodes: &BTreeSet<NodeIndex>,
+        request: SyncRequest,
+        timeout: Duration,
+    ) -> BTreeMap<NodeIndex, SyncReply> {
         let parse_frame = |frame| match frame {
-            PeerFrame::Sync(SyncMessage::Reply(_, SyncReply::ArchiveHeight(height))) => Some(Some(height)),
-            PeerFrame::Sync(SyncMessage::Reply(SyncRequest::ArchiveHeight, _)) => Some(None),
+            PeerFrame::Sync(SyncMessage::Reply(answered, reply)) if answered == request => Some(reply),
             _ => None,
         };
-        let request = PeerFrame::Sync(SyncMessage::Request(SyncRequest::ArchiveHeight));
-        self.collect_frames(nodes, &request, timeout, usize::MAX, parse_frame)
+        let frame = PeerFrame::Sync(SyncMessage::Request(request));
+        self.collect_frames(nodes, &frame, timeout, usize::MAX, parse_frame)
     }
 
     fn collect_frames<T>(

@@ -1,5 +1,7 @@
 //! Finds the highest certificate that any node holds, among running nodes and local data directories.
 
+mod executability;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

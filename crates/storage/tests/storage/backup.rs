@@ -320,6 +320,41 @@ fn backup_may_lack_exactly_the_accepted_losses_if_it_has_a_state() {
 }
 
 #[test]
+fn whole_backup_needs_the_id_window_of_its_snapshot() {
+    let mut disk = Disk::new_empty(1);
+    disk.config.retention = crate::retention::create_pruning_disk(None).config.retention;
+    let mut store = disk.open_store().unwrap();
+    store.writer.append(&[create_checkpoint(200)]).unwrap();
+    store.writer.sync().unwrap();
+    import_blocks(&store, 198..=200).unwrap();
+    write_snapshot(&store, 200).unwrap();
+    store.reader.record_discarded_height(197);
+    run_maintenance(&store, 1).unwrap();
+    assert_incomplete(copy_with(&disk, DATA_DIRECTORY, "/backup", Completeness::Whole), "id window");
+}
+
+#[test]
+fn copy_ends_at_a_certified_block_up_to_the_given_height() {
+    for last_height in [100, 177, 200, 999] {
+        let disk = Disk::new_sealed(200);
+        let summary = copy_with(&disk, DATA_DIRECTORY, "/copy", Completeness::UpTo(last_height)).unwrap();
+        let (reader, height) = (disk.open_archive("/copy").unwrap(), summary.final_height);
+        assert!(
+            (last_height.min(200) - 9..=last_height).contains(&height) && summary.has_state,
+            "{summary:?}"
+        );
+        assert_eq!((reader.get_final_height(), reader.get_stored_height()), (height, height));
+        assert_holds_blocks(&reader, 1..=height);
+    }
+    let disk = Disk::new_sealed(200);
+    write_snapshot(&disk.open_store().unwrap(), 150).unwrap();
+    assert_incomplete(
+        copy_with(&disk, DATA_DIRECTORY, "/copy", Completeness::UpTo(100)),
+        "no certified block",
+    );
+}
+
+#[test]
 fn restore_with_a_damaged_snapshot_does_not_end_at_an_old_gap() {
     let disk = Disk::new_sealed(20);
     let mut store = disk.open_store().unwrap();

@@ -1,0 +1,15 @@
+# `recover` continued from a height that no node could execute
+
+**Found by** the independent test of the operator's tools at ba072926.
+
+**Symptom.** After a total loss, the operator restored an archive with one damaged segment, as `recover` advised. The log never resumed, and `--without` also gave up the
+archive's intact blocks. A backup without a usable state ended in the same way.
+
+**Cause.** `recover` assumed that a node's final height is reachable. A restored archive has blocks and no state.
+
+**Fix.** It now reads what each node holds, and refuses if a block is in no log and no node has a later state. It names the last executable height, and
+`restore --last-height` ends a copy there. A backup without `--allow-gaps` also fails if it would have no state.
+
+**Cost.** One option. The blocks above the hole are lost, and stay on the disk as `.damaged` files. A stopped node's snapshot counts without a check of its id window.
+
+**Tests.** The case `damaged_archive_stops_restored_cluster`, and `crates/storage/tests/storage/backup.rs`.
