@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_types::health::{HealthProblem, ProblemKind, describe_clock_offset};
+use attestlog_types::protocol_version::STEP_BUDGET_VERSION;
 use attestlog_types::{Committee, Genesis, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -47,6 +48,14 @@ pub enum ClockMessage {
     /// `time_us` is `None` if the sender has no anchor. `exceeds_budget` says that `wall_us` is further ahead of its
     /// anchor than it may step.
     Reply { sent_us: u64, time_us: Option<u64>, wall_us: u64, exceeds_budget: bool },
+    /// Replaces `Reply` from `STEP_BUDGET_VERSION` on. `spent_step_budget_us` includes any step that `time_us` announces.
+    BudgetReply {
+        sent_us: u64,
+        time_us: Option<u64>,
+        wall_us: u64,
+        exceeds_budget: bool,
+        spent_step_budget_us: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +64,7 @@ struct Reading {
     time: Option<OffsetRange>,
     wall: OffsetRange,
     exceeds_budget: bool,
+    spent_step_budget_us: u64,
 }
 
 /// What a host persists for the next start of the node.
@@ -163,14 +173,20 @@ impl NodeClock {
         message: ClockMessage,
         now: MachineTime,
     ) -> Option<ClockMessage> {
+        let spent_step_budget_us = match message {
+            ClockMessage::BudgetReply { spent_step_budget_us, .. } => spent_step_budget_us,
+            _ => 0,
+        };
         match message {
             ClockMessage::Request { sent_us } => Some(self.create_reply(sent_us, now)),
-            ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget } => {
+            ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget }
+            | ClockMessage::BudgetReply { sent_us, time_us, wall_us, exceeds_budget, .. } => {
                 let is_latest = self.readings.get(&from).is_none_or(|reading| reading.sent_us <= sent_us);
                 if self.committee.is_verifier(from) && sent_us <= now.boot_us && is_latest {
                     let create_range = |time_us| OffsetRange::from_reply(time_us, sent_us, now.boot_us);
                     let (time, wall) = (time_us.map(create_range), create_range(wall_us));
-                    self.readings.insert(from, Reading { sent_us, time, wall, exceeds_budget });
+                    self.readings
+                        .insert(from, Reading { sent_us, time, wall, exceeds_budget, spent_step_budget_us });
                 }
                 None
             }
@@ -195,6 +211,9 @@ impl NodeClock {
             self.adjust_offset(now);
         } else {
             self.seek_anchor(now);
+            if self.is_anchored {
+                self.adopt_step_budget();
+            }
         }
         let wall_step_us = now.get_wall_offset_us() - self.last_step.get_wall_offset_us();
         if wall_step_us > self.get_max_clock_skew_us() {
@@ -234,7 +253,14 @@ impl NodeClock {
         let offset_us = self.get_anchor_us().map(|it| it.max(later_offset_us.unwrap_or(it)));
         let time_us = offset_us.map(|offset_us| now.boot_us.saturating_add_signed(offset_us));
         let exceeds_budget = self.is_anchored && now.get_wall_offset_us() > self.get_max_offset_us();
-        ClockMessage::Reply { sent_us, time_us, wall_us: now.wall_us, exceeds_budget }
+        let wall_us = now.wall_us;
+        if self.committee.get_config().protocol_version < STEP_BUDGET_VERSION {
+            return ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget };
+        }
+        let announced_step_us =
+            self.stepped_offset_us.map_or(0, |offset_us| offset_us - self.offset_us).max(0);
+        let spent_step_budget_us = (self.max_step_us - self.step_budget_us + announced_step_us) as u64;
+        ClockMessage::BudgetReply { sent_us, time_us, wall_us, exceeds_budget, spent_step_budget_us }
     }
 
     /// Whether the anchor and the median that it would step to are both before the last block, as after a cold start of
@@ -302,7 +328,7 @@ impl NodeClock {
 
     /// Returns the latest time that a quorum's wall clocks have reached, if it is too far after `offset_us` to wait
     /// for slewing. Clocks beyond the budget do not count, so that liars cannot turn a large step into a small one.
-    /// Nor do those beyond their own verifier's budget, because one that rebooted during a step has spent none.
+    /// Nor do those beyond their own verifier's budget, because this node may have missed an earlier step.
     /// A verifier that has rebooted with a clock before `offset_us` supports neither time, and counts for that quorum
     /// if a blocking set has reached the later one. Otherwise two anchors could keep the median split for good.
     fn find_stepped_offset_us(&self) -> Option<i64> {
@@ -354,6 +380,25 @@ impl NodeClock {
         self.is_anchored = self.has_valid_estimate
             && (survey.has_agreeing_quorum(self.offset_us)
                 || (can_start_cold && survey.is_median(self.offset_us)));
+    }
+
+    /// A new anchor can include steps that this node has missed. It takes the lowest spent budget with which the anchor
+    /// would still have been adopted, which is at least that of one honest anchor, and which no liar can raise above
+    /// an honest blocking set's. A cold start follows no anchor, and costs nothing.
+    fn adopt_step_budget(&mut self) {
+        let (committee, tolerance_us) = (&self.committee, get_tolerance_us(&self.committee));
+        let agrees = |range: &OffsetRange| range.get_distance_us(self.offset_us) <= tolerance_us;
+        let unanchored_stake = self.collect_samples(|it| it.time.is_none().then_some(it.wall)).sum_stake();
+        let is_sufficient = |max_spent_us: &u64| {
+            let anchors = self.collect_samples(|it| {
+                it.time.filter(agrees).filter(|_| it.spent_step_budget_us <= *max_spent_us)
+            });
+            committee.is_blocking(anchors.sum_stake())
+                || committee.is_quorum(anchors.sum_stake() + unanchored_stake)
+        };
+        let candidates_us = self.readings.values().map(|reading| reading.spent_step_budget_us).chain([0]);
+        let spent_us = candidates_us.filter(is_sufficient).min().unwrap_or(0).min(self.max_step_us as u64);
+        self.step_budget_us = self.step_budget_us.min(self.max_step_us - spent_us as i64);
     }
 
     /// Returns the offset of this machine's wall clock, moved to the median of the verifiers' wall clocks.

@@ -2,6 +2,7 @@
 
 use attestlog_clock::{ClockMessage, DurableClockState, MachineTime, NodeClock, STEP_INTERVAL_US};
 use attestlog_types::NodeIndex;
+use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::testing::TestCluster;
 
 const MS: i64 = 1_000;
@@ -34,7 +35,8 @@ struct Cluster {
 impl Cluster {
     /// Every machine has just booted.
     fn new(stakes: &[u64]) -> Self {
-        let keys = TestCluster::new(stakes, 1, 1);
+        let keys =
+            TestCluster::with_changes(stakes, 1, 1, |it| it.protocol_version = Some(get_latest_version()));
         let create_machine = |node| Machine {
             clock: NodeClock::new(
                 &keys.genesis,
@@ -135,11 +137,12 @@ impl Cluster {
                 Some(lie_us) => {
                     let time_us =
                         (self.true_us + self.get_error_us(node)).saturating_add(lie_us).max(0) as u64;
-                    ClockMessage::Reply {
+                    ClockMessage::BudgetReply {
                         sent_us: now.boot_us,
                         time_us: Some(time_us),
                         wall_us: time_us,
                         exceeds_budget: false,
+                        spent_step_budget_us: if lie_us < 0 { u64::MAX } else { 0 },
                     }
                 }
                 None => {
@@ -486,9 +489,7 @@ fn node_without_an_anchor_offers_clients_only_an_estimate_that_a_quorum_gave() {
     assert!(has_time(&cluster) && cluster.get_error_us(0).abs() < 20 * MS);
 }
 
-/// Known issue: a verifier cannot tell a step that it missed, and with liars such verifiers are a quorum.
 #[test]
-#[should_panic(expected = "the second step was followed")]
 fn quorum_of_liars_and_verifiers_that_rebooted_during_a_step_cannot_add_another() {
     let mut cluster = Cluster::start(&[1; 7]);
     cluster.machines[..2].iter_mut().for_each(|machine| machine.is_up = false);
@@ -506,6 +507,61 @@ fn quorum_of_liars_and_verifiers_that_rebooted_during_a_step_cannot_add_another(
     cluster.machines[3..5].iter_mut().for_each(|machine| machine.lie_us = Some(20 * SECOND));
     cluster.set_wall_errors(0..8, 40 * SECOND);
     assert!(cluster.run_for(5 * SECOND) < 21 * SECOND, "the second step was followed");
+}
+
+/// The liars confirm the stepped time, and state that it has cost no budget.
+#[test]
+fn liars_cannot_hide_a_step_from_verifiers_that_missed_it() {
+    let mut cluster = Cluster::start(&[1; 7]);
+    cluster.machines[..2].iter_mut().for_each(|machine| machine.is_up = false);
+    cluster.set_wall_errors(0..8, 20 * SECOND);
+    cluster.run_for(3 * SECOND);
+    cluster.machines[3..5].iter_mut().for_each(|machine| machine.lie_us = Some(0));
+    for node in 0..2 {
+        cluster.machines[node].is_up = true;
+        cluster.restart_node(node, true);
+        cluster.run_for(SECOND);
+        assert!(cluster.machines[node].clock.get_durable_state().spent_step_budget_us > 19 * SECOND);
+    }
+}
+
+#[test]
+fn liars_cannot_spend_the_step_budget_of_a_rebooted_verifier() {
+    for mut cluster in [Cluster::new(&[3, 3, 2, 2]), Cluster::start(&[3, 3, 2, 2])] {
+        cluster.machines[0].lie_us = Some(-MS);
+        cluster.restart_node(1, true);
+        cluster.run_for(SECOND);
+        cluster.set_wall_errors(0..5, 20 * SECOND);
+        cluster.run_for(2 * SECOND);
+        assert!((1..5).all(|node| (cluster.get_error_us(node) - 20 * SECOND).abs() < 100 * MS));
+    }
+}
+
+#[test]
+fn long_pause_of_one_verifier_and_two_slow_reboots_heal_once_the_clocks_are_corrected() {
+    let mut cluster = Cluster::start(&[1; 4]);
+    cluster.pause_machines(&[1], 600 * SECOND);
+    cluster.set_wall_errors([2, 3], -HOUR);
+    (2..4).for_each(|node| cluster.restart_node(node, true));
+    cluster.run_for(2 * SECOND);
+    // The sequencer keeps the true time, so no block is dated early.
+    assert!([0, 4].into_iter().all(|node| cluster.get_error_us(node).abs() < 50 * MS));
+    assert!((1..4).all(|node| (cluster.get_error_us(node) + 600 * SECOND).abs() < 50 * MS));
+    cluster.set_wall_errors(0..5, 0);
+    cluster.run_for(3 * SECOND);
+    cluster.expect_errors_below(SECOND, 50 * MS);
+}
+
+/// Known limit: the rebooted verifiers read the same clocks as when theirs are right and the one anchor lies.
+#[test]
+#[should_panic(expected = "the verifiers refuse blocks of the true time")]
+fn verifiers_that_reboot_with_slow_clocks_while_others_are_down_vote_with_the_true_time() {
+    let mut cluster = Cluster::start(&[30, 30, 20, 20]);
+    cluster.machines[1].is_up = false;
+    cluster.set_wall_errors(2..4, -20 * SECOND);
+    (2..4).for_each(|node| cluster.restart_node(node, true));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_error_us(2).abs() < SECOND, "the verifiers refuse blocks of the true time");
 }
 
 /// Known limit: every node reads the same clocks as after a wrong forward step, which must not be followed.
