@@ -1,21 +1,25 @@
-# A lying sequencer can date a late payment early
+# A lying sequencer dated a late payment early
 
-**Open.** **Found by** reading (K65).
+**Found by** reading (K65).
 
-**How it shows.** The log stops for 50 s. A payment whose id is from before the stop is sent afterwards, and a liar leads first. It stamps the block just after
-the parent, so the payment lies before a cut-off that preceded its sending. Its date is still at most 5 s before its id's time, and no resolved cut-off changes.
-Without a stop, verifiers give the honest sequencer its turn once the log's time is 4 s old.
+**How it showed.** The log stopped for 50 s. A payment whose id was from before the stop was sent afterwards, and a liar led first. It stamped the block just after
+the parent, so the payment lay before a cut-off that preceded its sending, by up to 65 s.
 
-**Why verifiers cannot refuse it.** Take a run in which an honest sequencer cuts that block before the stop, verifier V alone signs it, and the successor carries it over,
-as it must. In a second run, the sequencer of that view and V are faulty, and make the same block and the same report after the stop. Every other node receives the
-same messages in both, provided that the envelope could have existed before the stop. So the block is attested in both. An age limit was tried, and replaced a signed block: see [clock.md](clock.md#block-time).
+**Cause.** Only the id and the parent bound a block's timestamp from below, and both were old.
 
-That argument needs a faulty verifier. The test has only faulty sequencers, so it is no proof that the test cannot pass.
+**Fix.** A submitter sends a call that has an id older than `max_clock_skew` only once it has verified a final header of at most `id_window_before` before the call.
+Every later block is newer than that header, whoever lies. Until then the call is looked up, so a retry still gets its receipt from a stopped log, and each lookup also reads the latest header.
+The whole call waits, so that it keeps its order. No format or protocol changes.
 
-**Fixes that are left.** None has been tried. A second reader named the first two.
+**Cost.** A submitter that has verified no header for 5 s adds one lookup, one read and 10 ms to such a call. After a stop of over 5 s the call waits for the first new block, and for its next lookup,
+at most 1 s later. The 5 s bound starts only then. Ids of the current time cost nothing.
 
-- The submitter holds back an envelope with ids over about 4 s old until it has verified a final header under 4 s old. Timestamps only grow, and no format changes. It costs old ids a block after a stall, within the 5 s bound.
-- Verifiers refuse a stale block unless some verifier attested it in an earlier view. That stops sequencers that act alone.
-- An envelope states when it was signed, and cannot enter a block that is over 5 s older. That changes its format, every signer and the ledger's rules.
+**Not covered.** A signer that speaks the client port's protocol without the submitter. A gateway holds signed envelopes back like its own.
 
-**Test**, expected to fail: `lying_sequencer_cannot_date_a_payment_with_an_old_id_back_into_a_stall`.
+**Fixes that were not chosen.**
+
+- Verifiers refuse a stale block unless one of them attested it in an earlier view. One faulty verifier defeats that: a block that an honest sequencer cut before the stop, and that verifier V alone signed,
+  looks like one that a liar and V made afterwards. A plain age limit replaced a signed block: see [clock.md](clock.md#block-time).
+- An envelope states when it was signed. That changes its format, every signer and the ledger's rules.
+
+**Tests.** `lying_sequencer_cannot_date_a_payment_with_an_old_id_back_into_a_stall`, now through the production submitter, and `crates/client/tests/mock_cluster/stalled_log.rs`.

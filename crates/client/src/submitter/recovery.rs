@@ -50,6 +50,20 @@ pub(super) fn classify_timing<'a>(
     }
 }
 
+/// A lying sequencer can stamp a block just after its parent, as far back as the id's window reaches. For an id older
+/// than `max_clock_skew`, only a recent final header keeps that date near the call at `now_us`. Returns the timestamp
+/// that this header needs, or 0 if the ids suffice.
+pub(super) fn find_min_final_timestamp_us(genesis: &Genesis, now_us: u64, operations: &[Operation]) -> u64 {
+    let (window_us, skew_us) = (
+        u64::from(genesis.id_window_before_ms) * 1000,
+        u64::from(genesis.get_first_committee().max_clock_skew_ms) * 1000,
+    );
+    let old_id_times_ms =
+        *genesis.get_admitted_id_times(now_us).start()..now_us.saturating_sub(skew_us) / 1000;
+    let has_old_id = operations.iter().any(|operation| old_id_times_ms.contains(&operation.id.get_time_ms()));
+    if has_old_id { now_us.saturating_sub(window_us.max(skew_us)) } else { 0 }
+}
+
 /// Parts whose outcomes are to be looked up.
 pub(super) struct Lookup {
     pub parts: Vec<Part>,
@@ -59,6 +73,8 @@ pub(super) struct Lookup {
     pub suspected_signer: Option<SignerIndex>,
     /// Whether a quorum's replies have left an old id of it undecided, so that it must wait for every node.
     pub is_slow: bool,
+    /// Whether `parts` wait for a more recent final header.
+    pub needs_head: bool,
 }
 
 impl Lookup {
@@ -67,7 +83,7 @@ impl Lookup {
     }
 
     pub fn from_parts(parts: Vec<Part>) -> Self {
-        Self { parts, request_id: None, suspected_signer: None, is_slow: false }
+        Self { parts, request_id: None, suspected_signer: None, is_slow: false, needs_head: false }
     }
 }
 
@@ -112,6 +128,11 @@ impl LookupRequest {
 
     pub(super) fn list_routed_envelopes(&self) -> Vec<RequestId> {
         self.lookups.iter().filter_map(|lookup| lookup.request_id).collect()
+    }
+
+    /// Whether the caller must also read the latest final header, for `Now::final_timestamp_us`.
+    pub fn needs_head(&self) -> bool {
+        self.lookups.iter().any(|lookup| lookup.needs_head)
     }
 
     /// Returns the signers that a sequencer claims to be revoked.

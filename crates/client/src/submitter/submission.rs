@@ -59,6 +59,8 @@ pub(super) struct Submission {
     pub content: Content,
     pub deadline: Instant,
     pub cause: PendingCause,
+    /// Nothing of it is sent until a final header has reached this timestamp.
+    pub min_final_timestamp_us: u64,
     is_resolved: Vec<bool>,
     unresolved_count: usize,
     groups: GroupCollector,
@@ -76,7 +78,17 @@ impl Submission {
         let unresolved_count = content.get_operations().len();
         let (is_resolved, cause) = (vec![false; unresolved_count], PendingCause::NoSequencer);
         let groups = GroupCollector::default();
-        Self { content, deadline, cause, is_resolved, unresolved_count, groups, on_outcome, permit }
+        Self {
+            content,
+            deadline,
+            cause,
+            min_final_timestamp_us: 0,
+            is_resolved,
+            unresolved_count,
+            groups,
+            on_outcome,
+            permit,
+        }
     }
 
     /// Reports `outcome` with those of its linked group, unless the operation at `index` has one already.

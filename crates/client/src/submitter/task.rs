@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_network::FrameSender;
+use attestlog_types::wire::BlockSelector;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -30,7 +31,9 @@ pub(super) struct EngineTask {
 }
 
 pub(super) fn read_clocks(reader: &Reader) -> Now {
-    Now { instant: Instant::now(), wall_us: reader.get_time_us() }
+    let final_timestamp_us =
+        reader.get_cluster().get_latest_finality().map_or(0, |it| it.header.timestamp_us);
+    Now { instant: Instant::now(), wall_us: reader.get_time_us(), final_timestamp_us }
 }
 
 impl EngineTask {
@@ -134,5 +137,10 @@ async fn run_lookup(reader: Reader, signers: Arc<SignerCache>, request: LookupRe
     }
     let results = reader.lookup_ids_within(&request.ids, request.get_limits()).await;
     let results = results.inspect_err(|error| tracing::debug!("lookup failed: {error}")).unwrap_or_default();
+    if request.needs_head()
+        && let Err(error) = reader.read_finality(BlockSelector::Latest).await
+    {
+        tracing::debug!("reading the latest header failed: {error}");
+    }
     LookupReport { request, results, revoked_signers }
 }

@@ -15,4 +15,5 @@ mod reads;
 mod restored_log;
 mod retries;
 mod silent_nodes;
+mod stalled_log;
 mod unknown_ids;

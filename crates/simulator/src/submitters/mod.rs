@@ -15,7 +15,7 @@ use attestlog_client::engine::{
 use attestlog_client::{LookupResult, NodeError};
 use attestlog_replica::{ClientId, ClientSink, HashedEnvelope, TokenId};
 use attestlog_types::wire::{Answer, ClientRequest, MAX_LOOKUP_IDS, Query, ServerMessage, encode_frame};
-use attestlog_types::{FinalityProof, NodeIndex};
+use attestlog_types::{FinalityProof, NodeIndex, Operation};
 use bytes::Bytes;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -23,11 +23,11 @@ use self::link::{Link, LinkId, LinkSink, Outbox, Stream};
 pub use self::payments::Payment;
 use self::payments::{Payments, has_expired};
 pub use self::traffic::Traffic;
-use crate::MILLISECOND;
 use crate::adversaries::Treatment;
 use crate::costs::{Connection, Contents, FrameSize, Thread, decode_request_envelopes};
 use crate::process::Process;
 use crate::world::{Event, World};
+use crate::{MILLISECOND, Simulation};
 
 /// How often a frame for a paused sequencer is delivered again.
 const PAUSE_POLL_INTERVAL_US: u64 = 5 * MILLISECOND;
@@ -49,6 +49,7 @@ struct Submitter {
     /// By sequencer index.
     links: Vec<Option<Link>>,
     lookups: Vec<LookupRequest>,
+    final_timestamp_us: u64,
     /// The virtual time of the earliest scheduled `SubmitterEvent::Timer`.
     timer_us: u64,
 }
@@ -67,8 +68,9 @@ pub(crate) struct Submitters {
     origin: Instant,
 }
 
-fn read_clocks(origin: Instant, world: &World) -> Now {
-    Now { instant: (origin + Duration::from_micros(world.now_us)).into(), wall_us: world.get_wall_us() }
+fn read_clocks(origin: Instant, world: &World, final_timestamp_us: u64) -> Now {
+    let instant = (origin + Duration::from_micros(world.now_us)).into();
+    Now { instant, wall_us: world.get_wall_us(), final_timestamp_us }
 }
 
 impl Submitters {
@@ -78,11 +80,11 @@ impl Submitters {
             let mut order = Vec::from_iter(0..world.setup.sequencer_count);
             order.shuffle(&mut world.rng);
             let links = order.iter().map(|_| None).collect();
-            let (signer, now) = ((0, cluster.signer_key.clone()), read_clocks(origin, world));
+            let (signer, now) = ((0, cluster.signer_key.clone()), read_clocks(origin, world, 0));
             let config = traffic::create_config(&world.setup, index);
             let engine = Engine::new(&world.checker.epochs, signer, config, order, now);
             schedule_payment(world, index);
-            Submitter { engine, links, lookups: Vec::new(), timer_us: u64::MAX }
+            Submitter { engine, links, lookups: Vec::new(), final_timestamp_us: 0, timer_us: u64::MAX }
         };
         Self {
             is_paying: true,
@@ -96,13 +98,18 @@ impl Submitters {
         }
     }
 
+    fn set_time(&mut self, world: &World, index: usize) {
+        let submitter = &mut self.submitters[index];
+        submitter.engine.set_time(read_clocks(self.origin, world, submitter.final_timestamp_us));
+    }
+
     pub fn handle_event(&mut self, world: &mut World, processes: &mut [Process], event: SubmitterEvent) {
         let (SubmitterEvent::Pay(index)
         | SubmitterEvent::Timer(index)
         | SubmitterEvent::Request(LinkId { submitter: index, .. }, _)
         | SubmitterEvent::Frames(LinkId { submitter: index, .. }, _)
         | SubmitterEvent::AnswerLookups(index)) = event;
-        self.submitters[index].engine.set_time(read_clocks(self.origin, world));
+        self.set_time(world, index);
         self.update_links(world, processes, index);
         let submitter = &mut self.submitters[index];
         match event {
@@ -207,6 +214,17 @@ impl Submitters {
     }
 }
 
+impl Simulation {
+    /// Pays `operations` through the first production submitter. They are appended to `get_payments`.
+    pub fn submit_payments(&mut self, operations: Vec<Operation>) {
+        let Self { submitters, world, .. } = self;
+        submitters.set_time(world, 0);
+        let on_outcome = submitters.payments.add_payments(0, &operations, world.now_us);
+        submitters.submitters[0].engine.submit_operations(operations, on_outcome);
+        world.schedule_event(0, Event::Submitter(SubmitterEvent::Timer(0)));
+    }
+}
+
 fn schedule_payment(world: &mut World, index: usize) {
     let delay_us = traffic::draw_interval_us(world, index);
     world.schedule_event(delay_us, Event::Submitter(SubmitterEvent::Pay(index)));
@@ -256,7 +274,11 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
 impl Submitter {
     fn receive_frames(&mut self, world: &World, id: LinkId, frames: Vec<Bytes>) {
         let Some(link) = self.links[id.sequencer].as_mut().filter(|link| link.id == id) else { return };
-        let verify_finality = |proof: &mut FinalityProof| Ok(world.checker.epochs.verify_finality(proof)?);
+        let mut verify_finality = |proof: &mut FinalityProof| {
+            world.checker.epochs.verify_finality(proof)?;
+            self.final_timestamp_us = self.final_timestamp_us.max(proof.header.timestamp_us);
+            Ok(())
+        };
         let result = frames.iter().try_for_each(|frame| {
             let message = borsh::from_slice(frame).expect("a sequencer's frame decodes");
             let event = match message {
@@ -264,7 +286,7 @@ impl Submitter {
                     .ping_us
                     .take()
                     .map(|sent_us| EngineEvent::RoundTrip(Duration::from_micros(world.now_us - sent_us))),
-                message => link.decoder.decode_message(message, verify_finality)?,
+                message => link.decoder.decode_message(message, &mut verify_finality)?,
             };
             world.print_trace(format_args!(
                 "submitter {} <- sequencer {}: {event:?}",
@@ -308,6 +330,8 @@ impl Submitter {
             let is_ready = process.get_status().is_some_and(|status| status.ready);
             let query = Query::Lookup { ids: request.ids.iter().take(MAX_LOOKUP_IDS).copied().collect() };
             let runtime = process.runtime.as_ref().filter(|_| is_ready);
+            let head = runtime.filter(|_| request.needs_head()).map(|it| it.replica.chain.get_head());
+            self.final_timestamp_us = self.final_timestamp_us.max(head.map_or(0, |it| it.timestamp_us));
             let receipts: BTreeMap<_, _> =
                 match runtime.map(|it| it.replica.answer_query(&query, 0).map(|it| it.answer)) {
                     Some(Ok(Answer::Lookup(answer))) => iter_outcomes(answer.receipts).collect(),
