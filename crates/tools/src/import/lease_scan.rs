@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use attestlog_client::Reader;
 use attestlog_types::wire::{BlockSelector, LoggedEntry, MAX_WAIT_MS};
-use attestlog_types::{Action, Entry, OperationKind, ResultCode};
+use attestlog_types::{Action, Block, Entry, Hash, OperationKind, ResultCode};
 
 use super::batch::Lease;
 use super::record::closes_lease;
@@ -41,6 +41,22 @@ pub async fn find_height_after(reader: &Reader, time_us: u64) -> Result<u64> {
     Ok(reader.read_finality(BlockSelector::TimeUs(time_us)).await?.header.height + 1)
 }
 
+/// The hash of the last block of a scan. Each reply has its own certificate, so one from a node that kept a replaced
+/// log could otherwise hide paid rows.
+#[derive(Default)]
+pub struct ChainCheck(Option<Hash>);
+
+impl ChainCheck {
+    pub fn append_block(&mut self, block: &Block) -> Result<()> {
+        ensure!(
+            self.0.replace(block.get_hash()).is_none_or(|hash| hash == block.get_header().parent_hash),
+            "the block at height {} does not extend the one before, so a node serves a replaced log; run the same command again",
+            block.get_height()
+        );
+        Ok(())
+    }
+}
+
 /// Returns false, having visited nothing, unless the lease's record is between `start_us` and `max_record_us`.
 async fn scan_range(
     reader: &Reader,
@@ -52,10 +68,12 @@ async fn scan_range(
     let mut height = find_height_after(reader, start_us).await?;
     let end_us = *lease.get_window_us(reader.get_genesis()).end();
     let (mut is_open, mut request_bytes, mut is_waiting) = (false, MIN_REQUEST_BYTES, false);
+    let mut chain = ChainCheck::default();
     loop {
         let batch =
             reader.read_blocks(height, request_bytes, Duration::from_millis(MAX_WAIT_MS.into())).await?;
         for block in batch.context("the log has stalled; run the same command again")?.blocks {
+            chain.append_block(&block)?;
             let timestamp_us = block.get_header().timestamp_us;
             if timestamp_us > if is_open { end_us } else { max_record_us } {
                 return Ok(is_open);
@@ -82,5 +100,25 @@ async fn scan_range(
             height += 1;
         }
         request_bytes = MAX_REQUEST_BYTES.min(request_bytes * 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::{TestCluster, build_unexecuted_block};
+
+    use super::*;
+
+    #[test]
+    fn block_of_a_replaced_log_does_not_continue_a_scan() {
+        let genesis = *TestCluster::new(&[1], 1, 1).genesis.get_header();
+        let [first, replaced] =
+            [1, 2].map(|delay_us| build_unexecuted_block(&genesis, genesis.timestamp_us + delay_us, &[]));
+        for (parent, is_linked) in [(&first, true), (&replaced, false)] {
+            let mut chain = ChainCheck::default();
+            chain.append_block(&first).unwrap();
+            let second = build_unexecuted_block(parent.get_header(), genesis.timestamp_us + 3, &[]);
+            assert_eq!(chain.append_block(&second).is_ok(), is_linked);
+        }
     }
 }

@@ -8,7 +8,7 @@ use attestlog_types::epoch::INITIAL_PROTOCOL_VERSION;
 use attestlog_types::wire::{BlockSelector, LoggedEntry};
 use attestlog_types::{FORMAT_1, OperationKind, ResultCode};
 
-use super::lease_scan::{MAX_REQUEST_BYTES, find_height_after};
+use super::lease_scan::{ChainCheck, MAX_REQUEST_BYTES, find_height_after};
 use crate::follow::read_oldest_header;
 use crate::output::create_progress_bar;
 
@@ -43,9 +43,11 @@ pub async fn scan_released_blocks(
     }
     let mut height = find_height_after(reader, min_time_ms * 1000).await?;
     let progress_bar = create_progress_bar(head_height.saturating_sub(height), "blocks");
+    let mut chain = ChainCheck::default();
     while height <= head_height {
         let batch = reader.read_blocks(height, MAX_REQUEST_BYTES, Duration::ZERO).await?;
         for block in batch.with_context(|| format!("no node returned height {height}"))?.blocks {
+            chain.append_block(&block)?;
             if block.get_header().version != FORMAT_1 {
                 return Ok(());
             }
