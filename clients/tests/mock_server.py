@@ -83,6 +83,8 @@ class MockHandler(BaseHTTPRequestHandler):
             reply = self.server.confirm_epoch(request)
         elif request.query == "FreshnessProof" and self.server.prove_freshness:
             reply = self.server.prove_freshness(request)
+        elif request.query == "Status":
+            reply = 503
         else:
             self.server.requests.append(request)
             self.server.authorization = self.headers["Authorization"]
@@ -118,7 +120,7 @@ def start_server():
     """Returns a function that serves its arguments in order, repeating the last. An integer is a status code.
 
     A function takes the handler and writes the reply itself. `confirm_epoch`, unless it is None, answers
-    `EpochConfirmations` apart from that script, and `prove_freshness` likewise `FreshnessProof`.
+    `EpochConfirmations` apart from that script, and `prove_freshness` likewise `FreshnessProof`. `Status` gets 503.
     """
 
     def start(*replies, get_reply=None, ssl_context=None, confirm_epoch=confirm_epoch, prove_freshness=prove_freshness):

@@ -2,6 +2,7 @@
 
 import itertools
 import struct
+from functools import partial
 
 import pytest
 from attestlog import LogDivergedError, UnavailableError, create_transfer
@@ -10,6 +11,7 @@ from proof_builder import GENESIS, build_proof, compute_digest, compute_hash, en
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
 UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (3, 7, 8))
+KNOWN_ISSUE = pytest.mark.xfail(raises=pytest.fail.Exception, reason="known issue")
 
 
 def append_after_pause(log, client, pause_us, block_count=1):
@@ -77,18 +79,35 @@ def sign_as_quorum(tag, version, payload, fields=b""):
     return encode_list([struct.pack("<H", index) + fields + sign_digest(index, digest) for index in range(3)])
 
 
-def test_signed_round_below_a_verified_block_shows_a_restore(start_server):
-    def prove_freshness(request):
-        nonces, head = encode_list([request.body[9:]]), log.headers[-1]
-        bound = struct.pack("<QQ", head.height, head.timestamp_us)
-        statements = sign_as_quorum("commit-statement", 3, compute_hash("freshness-challenge", nonces, 3), bound)
-        return encode_answer("FreshnessProof", bytes(8) + nonces + statements)
+def prove_freshness(log, request):
+    nonces, head = encode_list([request.body[9:]]), log.headers[-1]
+    bound = struct.pack("<QQ", head.height, head.timestamp_us)
+    statements = sign_as_quorum("commit-statement", 3, compute_hash("freshness-challenge", nonces, 3), bound)
+    return encode_answer("FreshnessProof", bytes(8) + nonces + statements)
 
+
+@pytest.mark.parametrize("lead_us", [LONG_PAUSE_US, pytest.param(SHORT_PAUSE_US, marks=KNOWN_ISSUE)])
+def test_new_client_refuses_a_replaced_log_that_was_dated_ahead(start_server, lead_us):
+    def get_reply(request):
+        return replaced_log.get_reply(request) if request.query == "Finality" else 503
+
+    log = MockLog(1, 1)
+    replaced_log = log.copy_prefix(1)
+    replaced_log.times_us = itertools.count(log.headers[-1].timestamp_us + lead_us)
+    replaced_log.append_blocks(1, 1)
+    server = start_server(get_reply=get_reply, prove_freshness=partial(prove_freshness, log))
+    # A busy machine may reach the timeout before the answer.
+    while not any(request.query == "HeaderConfirmations" for request in server.requests):
+        with pytest.raises(UnavailableError):
+            create_client(server, timeout=0.5).read_head()
+
+
+def test_signed_round_below_a_verified_block_shows_a_restore(start_server):
     def get_reply(request):
         return log.get_reply(request) if struct.unpack_from("<Q", request.body)[0] <= log.headers[-1].height else 503
 
     log = MockLog(1, 1, 1)
-    client = create_client(start_server(get_reply=get_reply, prove_freshness=prove_freshness), timeout=5)
+    client = create_client(start_server(get_reply=get_reply, prove_freshness=partial(prove_freshness, log)), timeout=5)
     assert client.read_head().height == 3
     log.restore_height(1)
     with pytest.raises(LogDivergedError):
@@ -125,6 +144,37 @@ def test_follower_with_a_pruned_cursor_stops_at_retained_replacements(start_serv
     pruned_height = 2
     with pytest.raises(LogDivergedError):
         next(create_client(server, timeout=5).follow_log(cursor=follower.cursor))
+
+
+@KNOWN_ISSUE
+def test_follower_whose_last_position_is_pruned_notices_a_restore(start_server):
+    def get_reply(request):
+        if request.query == "Blocks":
+            is_pruned = struct.unpack_from("<Q", request.body, 9)[0] <= pruned_height
+        else:
+            is_position = SELECTORS[request.body[9]] == "Position"
+            is_pruned = is_position and int.from_bytes(request.body[10:], "little") < pruned_height
+        return PRUNED_REPLY if is_pruned else log.get_reply(request)
+
+    log, pruned_height = MockLog(1, 1), 0
+    server = start_server(get_reply=get_reply)
+    follower = create_client(server).follow_log(1)
+    next(follower)
+    log.restore_height(1)
+    log.append_blocks(1, 1)
+    pruned_height = 2
+    with pytest.raises(LogDivergedError):
+        next(create_client(server).follow_log(cursor=follower.cursor))
+
+
+@KNOWN_ISSUE
+def test_restore_is_noticed_while_the_holder_of_the_replaced_height_is_down(start_server):
+    log = MockLog()
+    client = create_client(start_server(get_reply=withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
+    append_after_pause(log, client, 0)
+    drop_last_block(log, client)
+    with pytest.raises(LogDivergedError):
+        client.read_head()
 
 
 def test_follower_that_starts_ahead_of_the_log_notices_a_restore(start_server):

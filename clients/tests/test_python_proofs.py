@@ -100,6 +100,10 @@ def test_receipt_of_other_content_is_rejected(change):
         VERIFIER.verify_receipt(build_receipt(TRANSFER), TRANSFER._replace(**change))
 
 
+def test_receipt_may_have_the_link_that_a_keyed_call_adds():
+    assert VERIFIER.verify_receipt(build_receipt(TRANSFER._replace(linked=True)), TRANSFER).operation.linked
+
+
 @pytest.mark.parametrize(
     ("options", "message"),
     [

@@ -24,7 +24,7 @@ mod web;
 
 pub use async_trait::async_trait;
 pub use problem::Problem;
-pub use reply_budget::{attach_permit, create_submitted_reply, render_submitted_reply};
+pub use reply_budget::{attach_permit, check_unread_results, create_submitted_reply, render_submitted_reply};
 pub use router::{ApiState, create_extended_router, create_router};
 pub use routes::{ReadClass, acquire_read_slot, serve_in_background, serve_within_share};
 pub use server::{BindError, HttpListener, serve};

@@ -1,7 +1,7 @@
 //! Bounds the memory of large replies that clients have not read.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
@@ -21,6 +21,17 @@ const MAX_UNREAD_READ_BYTES: usize = 256 << 20;
 const MIN_CHARGED_BYTES: usize = 16 << 10;
 const MAX_WRITE_BYTES: usize = 64 << 10;
 const EXHAUSTED_BUDGET: &str = "too many large replies are waiting to be read";
+
+static SUBMISSION_QUOTA: LazyLock<Arc<Quota>> = LazyLock::new(|| Quota::new(MAX_UNREAD_SUBMISSION_BYTES));
+
+/// Call it before submitting. It fails with 429 once `party` has used half of its share, which leaves the other half for
+/// the results of its requests in flight.
+pub fn check_unread_results(party: Party) -> Result<(), Problem> {
+    if SUBMISSION_QUOTA.get_usage(party) < MAX_UNREAD_SUBMISSION_BYTES / 4 {
+        return Ok(());
+    }
+    Err(Problem::new(StatusCode::TOO_MANY_REQUESTS, format!("{EXHAUSTED_BUDGET}; nothing was submitted")))
+}
 
 /// Marks the reply to a request whose operations were sent, and names its party.
 #[derive(Clone)]
@@ -72,10 +83,7 @@ pub(crate) struct ReplyQuotas {
 
 impl ReplyQuotas {
     pub fn new() -> Self {
-        Self {
-            submissions: Quota::new(MAX_UNREAD_SUBMISSION_BYTES),
-            reads: Quota::new(MAX_UNREAD_READ_BYTES),
-        }
+        Self { submissions: SUBMISSION_QUOTA.clone(), reads: Quota::new(MAX_UNREAD_READ_BYTES) }
     }
 
     /// Counts a large `response` against a quota until it is written, or replaces it with an error.
@@ -153,6 +161,31 @@ mod tests {
             |party, length| quotas.charge_response(create_submitted_reply(party, vec![7_u8; length]));
         let _unread = charge(1, 99_000);
         assert_eq!([charge(1, 20_000).status(), charge(2, 20_000).status()], [500, 200]);
+    }
+
+    #[test]
+    fn token_with_unread_results_is_refused_before_it_submits() {
+        let (quotas, body, mut replies) = (ReplyQuotas::new(), Bytes::from(vec![7; 4 << 20]), Vec::new());
+        while check_unread_results(11).is_ok() {
+            let reply = quotas.charge_response(create_submitted_reply(11, body.clone()));
+            assert_eq!(reply.status(), 200);
+            replies.push(reply);
+        }
+        assert!(check_unread_results(12).is_ok());
+        drop(replies);
+        assert!(check_unread_results(11).is_ok());
+    }
+
+    /// A known issue: the size of a reply is unknown before its submission.
+    #[test]
+    #[should_panic(expected = "results were lost")]
+    fn results_of_concurrent_requests_fit_the_quota() {
+        let quotas =
+            ReplyQuotas { submissions: Quota::new(MAX_UNREAD_SUBMISSION_BYTES), ..ReplyQuotas::new() };
+        let body = Bytes::from(vec![7; 4 << 20]);
+        let replies =
+            Vec::from_iter((0..200).map(|_| quotas.charge_response(create_submitted_reply(1, body.clone()))));
+        assert!(replies.iter().all(|reply| reply.status() == 200), "results were lost");
     }
 
     #[tokio::test]

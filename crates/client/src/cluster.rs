@@ -23,6 +23,7 @@ use tokio::time::Instant;
 pub(crate) use epochs::send_single_query;
 
 use crate::finality_verifier::FinalityVerifier;
+use crate::reader::Connections;
 use crate::{LogChange, NodeError};
 
 pub(crate) struct Cluster {
@@ -51,6 +52,8 @@ pub(crate) struct Cluster {
     log_change: OnceLock<LogChange>,
     /// Held by the task of `start_epoch_check`.
     epoch_check_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the task of `start_header_check`.
+    header_check_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Cluster {
@@ -77,6 +80,7 @@ impl Cluster {
             latest_finality: watch::Sender::new(None),
             log_change: OnceLock::new(),
             epoch_check_lock: Arc::default(),
+            header_check_lock: Arc::default(),
         }
     }
 
@@ -163,30 +167,55 @@ impl Cluster {
     pub fn verify_finality(self: &Arc<Self>, proof: &mut FinalityProof) -> Result<(), NodeError> {
         self.check_finality(proof)?;
         let header = *proof.get_certified_header();
+        let mut result = Ok(());
         self.latest_finality.send_if_modified(|latest| {
             if let Some(latest) = latest {
-                self.compare_headers(&latest.header, &header);
+                result = self.compare_headers(&latest.header, &header);
             }
             let is_higher = latest.as_ref().is_none_or(|latest| latest.header.height < header.height);
-            let is_adopted = is_higher && self.log_change.get().is_none();
+            let is_adopted = is_higher && result.is_ok() && self.log_change.get().is_none();
             if is_adopted {
                 let certificate = proof.certificate.clone();
                 *latest = Some(Arc::new(FinalityProof { header, descendants: Vec::new(), certificate }));
             }
             is_adopted
         });
-        Ok(self.check_log_unchanged()?)
+        self.check_log_unchanged()?;
+        result
     }
 
     /// Records a log change if the final headers `known` and `other` cannot be in one chain. Timestamps rise
     /// with the height, which exposes the new blocks of a restored log while it is still shorter.
-    fn compare_headers(&self, known: &Header, other: &Header) {
+    ///
+    /// If `other` is the older one, its node has probably missed a restore, and must not stop this process. That fails,
+    /// and the verifiers are asked about `known`, which may have been dated ahead.
+    fn compare_headers(self: &Arc<Self>, known: &Header, other: &Header) -> Result<(), NodeError> {
         let is_consistent = match other.height.cmp(&known.height) {
             cmp::Ordering::Equal => other == known,
             order => other.timestamp_us.cmp(&known.timestamp_us) == order,
         };
-        if !is_consistent {
+        if !is_consistent && other.timestamp_us < known.timestamp_us {
+            self.start_header_check(*known);
+            return Err(describe_replaced_log(other.height));
+        } else if !is_consistent {
             self.record_log_change(LogChange::Replaced { height: known.height });
+        }
+        Ok(())
+    }
+
+    /// Records a log change if the verifiers contradict `known`. It runs in the background, unless it is running.
+    fn start_header_check(self: &Arc<Self>, known: Header) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && let Ok(guard) = self.header_check_lock.clone().try_lock_owned()
+        {
+            let connections = Connections::new(self.clone());
+            runtime.spawn(async move {
+                if connections.find_header_in_log(&known).await == Some(false) {
+                    connections.cluster.record_log_change(LogChange::Replaced { height: known.height });
+                }
+                tokio::time::sleep(replaced_epoch::CHECK_INTERVAL).await;
+                drop(guard);
+            });
         }
     }
 
@@ -207,7 +236,7 @@ impl Cluster {
             Ok(Answer::Finality(proof)) if proof.header == *known => {}
             Ok(Answer::Finality(mut proof)) if proof.header.height == known.height => {
                 self.check_finality(&mut proof)?;
-                self.compare_headers(known, &proof.header);
+                self.compare_headers(known, &proof.header)?;
             }
             Ok(_) => {
                 return Err(NodeError::InvalidReply(format!(
@@ -248,6 +277,10 @@ impl Cluster {
     pub fn raise_floor_height(&self, height: u64) {
         self.floor_height.fetch_max(height, Ordering::SeqCst);
     }
+}
+
+pub(crate) fn describe_replaced_log(height: u64) -> NodeError {
+    NodeError::InvalidReply(format!("its block at height {height} is of a log that a restore has replaced"))
 }
 
 /// Returns the query for `check_header_reply`. Send it with `known.height` as `min_height`.

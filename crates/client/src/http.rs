@@ -33,6 +33,8 @@ mod keyed_members;
 mod lookup;
 mod pool;
 mod renewal;
+mod replaced_epoch;
+mod replaced_log;
 mod server;
 mod submit;
 mod time;
@@ -188,11 +190,11 @@ impl Client {
             failure_logger: config.failure_logger,
         });
         trust.raise_verified_height(config.verified_height);
-        let create_servers = |urls: &[String], token: &str| -> Result<Vec<_>, _> {
-            urls.iter().map(|url| Server::new(url, token, &tls_config, trust.clone())).collect()
+        let create_servers = |urls: &[String], token: &str, is_gateway| -> Result<Vec<_>, _> {
+            urls.iter().map(|url| Server::new(url, token, is_gateway, &tls_config, trust.clone())).collect()
         };
-        let create_gateways = || create_servers(&config.gateway_urls, &config.gateway_token);
-        let create_nodes = || create_servers(&config.node_urls, &config.node_token);
+        let create_gateways = || create_servers(&config.gateway_urls, &config.gateway_token, true);
+        let create_nodes = || create_servers(&config.node_urls, &config.node_token, false);
         let shared = Shared {
             gateways: ServerPool::new(create_gateways()?),
             nodes: ServerPool::new(create_nodes()?),

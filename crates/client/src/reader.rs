@@ -15,6 +15,7 @@ mod history;
 mod lookup;
 mod relay;
 mod renewal;
+mod replaced_log;
 mod retention;
 mod state;
 mod time;

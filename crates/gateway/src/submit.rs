@@ -10,7 +10,9 @@ use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
 use attestlog_api::extract::{QueryParameters, RequestBody};
 use attestlog_api::json::{SubmitResults, encode_epoch_proofs};
 use attestlog_api::scheduling::{Party, run_in_background};
-use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, render_submitted_reply};
+use attestlog_api::{
+    ApiState, Problem, ReadClass, acquire_read_slot, check_unread_results, render_submitted_reply,
+};
 use attestlog_client::{Outcome, PendingCause, Reader, SubmitError, Submitter};
 use attestlog_config::TokenGrant;
 use attestlog_types::operation::check_currencies;
@@ -231,6 +233,7 @@ impl SharedState {
         is_old_retry: bool,
         operations: Vec<Operation>,
     ) -> Result<Vec<Outcome>, Problem> {
+        check_unread_results(party)?;
         let deadline = self.compute_deadline();
         if is_old_retry {
             let _slot = acquire_read_slot(ReadClass::Lookup { id_count: operations.len() }).await?;
@@ -255,6 +258,7 @@ impl SharedState {
         submitter: Submitter,
         envelope: Envelope,
     ) -> Result<Vec<Outcome>, Problem> {
+        check_unread_results(party)?;
         let (signer, operation_count) = (envelope.get_signer(), envelope.get_operations().len());
         let submitter = submitter.with_relay_origin(party).with_deadline(self.compute_deadline());
         let submission = async move { submitter.submit_envelope(envelope).await };

@@ -5,6 +5,7 @@ With --control, the backup is taken after the payment.
 """
 
 import contextlib
+import json
 import shutil
 from pathlib import Path
 
@@ -43,6 +44,10 @@ def find_faults():
         status_code = send_request(url, "/v1/receipts/renew", token, {"receipt": receipt.hex()})[0]
         if status_code != (expected_code := 200 if IS_CONTROL else 422):
             faults.append(f"the renewal of the payment's receipt got {status_code}, expected {expected_code}")
+        Path("receipts").write_text(receipt.hex())
+        result = run_command("renew", "receipt", "receipts", "--output=renewed", "--json", check=False)
+        if json.loads(result.stdout)["still_valid_count"] != int(IS_CONTROL):
+            faults.append(f"`renew` of the payment's receipt reports {result.stdout}")
         return faults
 
 

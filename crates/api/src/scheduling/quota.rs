@@ -30,6 +30,10 @@ impl Quota {
         Arc::new(Self { limit, usage: Mutex::default() })
     }
 
+    pub fn get_usage(&self, party: Party) -> usize {
+        self.usage.lock().by_party.get(&party).copied().unwrap_or(0)
+    }
+
     /// A party may hold no more than stays free, so some of the quota is left however many parties want it.
     pub fn try_acquire(self: &Arc<Self>, party: Party, amount: usize) -> Option<QuotaPermit> {
         let mut usage = self.usage.lock();

@@ -20,7 +20,7 @@ use crate::LogChange;
 
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// One lying node can start a check, so this limits their rate.
-const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Cluster {
     /// Starts a check in the background, unless one has just run.

@@ -48,6 +48,14 @@ impl Server {
     /// Verifies `proof`, which this server sent, and raises the verified height to its header. For a block of an
     /// earlier epoch, `proof` gains the link to that epoch's boundary.
     pub(super) async fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), ServerError> {
+        self.check_head(proof.get_certified_header()).await?;
+        match self.verify_in_known_epochs(proof).await {
+            Err(error) => Err(self.diagnose_signature_error(error).await),
+            result => result,
+        }
+    }
+
+    pub(super) async fn verify_in_known_epochs(&self, proof: &mut FinalityProof) -> Result<(), ServerError> {
         let verifier = &self.trust.verifier;
         let mut result = verifier.verify_finality(proof, false);
         if matches!(result, Err(VerifyError::UnknownEpoch { .. })) {
@@ -134,7 +142,10 @@ impl Server {
             return Ok(committee);
         }
         Box::pin(self.fetch_epochs()).await?;
-        Ok(verify_latest()?)
+        match verify_latest() {
+            Ok(committee) => Ok(committee),
+            Err(error) => Err(self.diagnose_signature_error(error.into()).await),
+        }
     }
 
     /// Proofs that end below a required checkpoint are dropped, since they may belong to a second history.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use attestlog_types::wire::QueryError;
+use attestlog_types::wire::{MAX_REPLY_BYTES, QueryError};
 use attestlog_types::{DecodeError, VerifyError};
 
 use crate::{NodeError, SubmitError};
@@ -66,6 +66,13 @@ pub(super) enum ServerError {
     /// The reply was valid, but did not decide one call.
     #[error("nothing was proven: {0}")]
     Inconclusive(String),
+    /// The server has a certificate that contradicts the epoch change at `height`.
+    #[error(
+        "its log has replaced the epoch change at height {height}, as after a restore; reconcile this client's receipts, and create a new client"
+    )]
+    ReplacedEpoch { height: u64 },
+    #[error("the reply exceeds {MAX_REPLY_BYTES} bytes")]
+    ReplyTooLarge,
     #[error("the request timed out")]
     Timeout,
 }

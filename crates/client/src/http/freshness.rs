@@ -9,6 +9,9 @@ use super::error::{ServerError, check_min_height};
 use super::read_random_bytes;
 use super::server::Server;
 
+/// An answer further ahead of the verifiers' head follows a stall, or is of a replaced log that was dated ahead.
+const MAX_UNCONFIRMED_LEAD_US: u64 = 10_000_000;
+
 /// What the proof in an answer must reach.
 #[derive(Clone, Copy)]
 pub(super) struct HeightBound {
@@ -35,7 +38,10 @@ impl Server {
                 needs_round: false,
             });
         }
-        let result = self.fetch_signed_bound(min_height).await;
+        let result = match self.fetch_signed_bound(min_height).await {
+            Err(error) => Err(self.diagnose_signature_error(error).await),
+            result => result,
+        };
         if result.is_ok() || FreshnessProof::is_supported(&self.trust.verifier.get_committee()) {
             return result;
         }
@@ -94,6 +100,14 @@ impl Server {
         if timestamp_us < bound.min_timestamp_us {
             return Err(ServerError::InvalidReply(format!(
                 "the block at height {height} is older than the verifiers' head"
+            )));
+        }
+        if bound.fresh_epoch.is_some()
+            && timestamp_us - bound.min_timestamp_us > MAX_UNCONFIRMED_LEAD_US
+            && Box::pin(self.confirm_header(&proof.header)).await.is_err()
+        {
+            return Err(ServerError::Inconclusive(format!(
+                "the block at height {height} is far ahead of the verifiers' head, and they do not confirm it"
             )));
         }
         self.verify_finality(proof).await?;

@@ -18,6 +18,8 @@ use super::server::Server;
 use super::{Client, ClientError, OutcomeReport};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The proof of a block can hold hundreds of headers, but the reply for this many ids is far below its limit.
+const MIN_SPLIT_IDS: usize = 64;
 
 /// Only an operation can give a conflict.
 #[derive(Clone, Copy, Debug)]
@@ -78,11 +80,20 @@ impl LookupRequest {
     ) -> Result<Option<String>, ServerError> {
         let mut detail = None;
         let ids = Vec::from_iter(collector.iter_open_items().map(LookupItem::get_id));
-        for ids in ids.chunks(MAX_LOOKUP_IDS) {
-            let evidence = match self.min_height {
-                0 => send_shared(server, self, ids.to_vec()).await?,
-                _ => Arc::new(self.send_items(server, ids.to_vec()).await?),
+        let (mut remaining_ids, mut max_count) = (&ids[..], MAX_LOOKUP_IDS);
+        while !remaining_ids.is_empty() {
+            let ids = remaining_ids[..max_count.min(remaining_ids.len())].to_vec();
+            let id_count = ids.len();
+            let result = match (self.min_height, max_count) {
+                (0, MAX_LOOKUP_IDS) => send_shared(server, self, ids).await,
+                _ => self.send_items(server, ids).await.map(Arc::new),
             };
+            if matches!(result, Err(ServerError::ReplyTooLarge)) && max_count > MIN_SPLIT_IDS {
+                max_count /= 4;
+                continue;
+            }
+            let evidence = result?;
+            remaining_ids = &remaining_ids[id_count..];
             if !collector.is_submission {
                 collector.adopt_logged_keys(server, &evidence).await?;
             }

@@ -83,7 +83,7 @@ impl ServerPool {
         read: impl Fn(&'a Arc<Server>, Duration) -> F,
     ) -> Result<T, ClientError> {
         let (mut failures, mut refusals) = (BTreeMap::new(), BTreeMap::new());
-        let mut max_timeout = READ_TIMEOUT;
+        let (mut max_timeout, mut has_replaced_epoch) = (READ_TIMEOUT, false);
         while Instant::now() < deadline {
             let retry_time = Instant::now() + RETRY_DELAY;
             let round_timeout = max_timeout;
@@ -100,6 +100,7 @@ impl ServerPool {
                 if matches!(error, ServerError::Timeout) {
                     max_timeout = round_timeout.saturating_mul(2);
                 }
+                has_replaced_epoch |= matches!(error, ServerError::ReplacedEpoch { .. });
                 refusals.extend(error.to_refusal().map(|refusal| (&server.url, refusal)));
                 let description = server.record_failure(&error);
                 // A request that its deadline interrupted diagnoses less than the one before it.
@@ -116,6 +117,12 @@ impl ServerPool {
             self.wait_for_server(deadline).await;
         }
         let causes: String = failures.values().map(|failure| format!("; {failure}")).collect();
+        // Retired keys may have signed the evidence, so it counts only if no server has the known log.
+        if has_replaced_epoch {
+            return Err(ClientError::LogDiverged(format!(
+                "no server has the log that this client has verified{causes}"
+            )));
+        }
         Err(ClientError::Unavailable(format!("timeout without a verified reply{causes}")))
     }
 }

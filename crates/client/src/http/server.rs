@@ -7,7 +7,8 @@ use std::time::Duration;
 use attestlog_types::wire::{Answer, MAX_REPLY_BYTES, Query, QueryError, QueryReply, encode_frame};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::Body;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, USER_AGENT};
 use hyper::{Method, Request, Uri};
 use hyper_util::client::legacy;
@@ -20,6 +21,7 @@ use super::batcher::Batcher;
 use super::connector::{Connector, create_connector};
 use super::error::{ServerError, quote_text};
 use super::lookup::LookupRequest;
+use super::replaced_log::HeadCheck;
 use super::submit::SubmitRequest;
 use super::{
     CLUSTER_HEADER, ClientError, KEY_NAMESPACE_HEADER, MISSING_PERMISSION_PROBLEM, Trust,
@@ -37,12 +39,14 @@ const REFUSAL_CODES: [u16; 7] = [400, 401, 403, 404, 405, 413, 422];
 pub(super) struct Server {
     /// Without a trailing slash.
     pub url: String,
+    pub is_gateway: bool,
     pub trust: Arc<Trust>,
     /// One for each variant of the request.
     pub submissions: [Batcher<SubmitRequest>; 3],
     /// Each has one batcher for either value of the request's flag.
     pub lookups: [Batcher<LookupRequest>; 2],
     pub account_reads: [Batcher<AccountRequest>; 2],
+    pub head_check: HeadCheck,
     connections: legacy::Client<Connector, Full<Bytes>>,
     authorization: HeaderValue,
     cluster_id: HeaderValue,
@@ -81,6 +85,7 @@ impl Server {
     pub fn new(
         url: &str,
         token: &str,
+        is_gateway: bool,
         tls_config: &Arc<rustls::ClientConfig>,
         trust: Arc<Trust>,
     ) -> Result<Self, ClientError> {
@@ -115,10 +120,12 @@ impl Server {
             .map(|digits| digits.try_into().expect("hexadecimal digits are a valid header value"));
         Ok(Self {
             url: url.into(),
+            is_gateway,
             trust,
             submissions: Default::default(),
             lookups: Default::default(),
             account_reads: Default::default(),
+            head_check: HeadCheck::default(),
             connections,
             authorization,
             cluster_id,
@@ -152,8 +159,15 @@ impl Server {
         let response =
             self.connections.request(request).await.map_err(|error| describe_transport_error(&error))?;
         let (parts, body) = response.into_parts();
+        if body.size_hint().lower() > MAX_REPLY_BYTES as u64 {
+            return Err(ServerError::ReplyTooLarge);
+        }
         let body = Limited::new(body, MAX_REPLY_BYTES).collect().await;
-        let body = body.map_err(|error| describe_transport_error(&*error))?.to_bytes();
+        let body = body.map_err(|error| match error.is::<LengthLimitError>() {
+            true => ServerError::ReplyTooLarge,
+            false => describe_transport_error(&*error),
+        });
+        let body = body?.to_bytes();
         let status = parts.status.as_u16();
         if status == 200 {
             return Ok(body);
@@ -228,7 +242,9 @@ impl Server {
             ServerError::Unavailable { retry_after, .. } => {
                 health.repeat_time.map(|time| time + *retry_after)
             }
-            ServerError::InvalidReply(_) => health.repeat_time,
+            ServerError::InvalidReply(_) | ServerError::ReplacedEpoch { .. } | ServerError::ReplyTooLarge => {
+                health.repeat_time
+            }
         };
         match retry_time {
             Some(_) => health.demotion_time = Some(now),

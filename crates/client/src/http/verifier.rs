@@ -65,6 +65,14 @@ impl ProofVerifier {
         }
     }
 
+    /// Forgets the epochs that follow `boundary`, unless a concurrent request has replaced it already.
+    pub(super) fn remove_epochs_from(&self, boundary: &Header) {
+        let mut epochs = self.epochs.write().expect("no holder panics");
+        if epochs.get_proof(boundary.epoch).is_some_and(|proof| proof.boundary == *boundary) {
+            epochs.truncate_epochs(boundary.epoch);
+        }
+    }
+
     /// Trusts no retired key, unless current verifiers have confirmed the certified header. Afterwards `proof` holds
     /// a valid certificate, which may be another than it arrived with.
     pub(super) fn verify_finality(
@@ -200,10 +208,15 @@ pub(super) fn is_blocking_set(committee: &Committee, verifiers: impl Iterator<It
         .is_blocking(BTreeSet::from_iter(verifiers).into_iter().map(|node| committee.get_stake(node)).sum())
 }
 
-/// A key belongs to a call, so a caller's operation need not have it.
+/// A keyed call adds its key and its links, so a caller's operation need not have them. Only the first member's receipt
+/// shows that a group has a key.
 fn is_expected(logged: &Operation, expected: &Operation) -> bool {
     let idempotency_key = expected.idempotency_key.or(logged.idempotency_key);
-    logged.is_same_request(&Operation { idempotency_key, ..*expected })
+    logged.is_same_request(&Operation {
+        idempotency_key,
+        linked: expected.linked || logged.linked,
+        ..*expected
+    })
 }
 
 pub fn decode_proof<T: BorshDeserialize>(name: &str, bytes: &[u8]) -> Result<T, ClientError> {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use super::replaced_log::HeadCheck;
 use crate::NodeError;
 use crate::cluster::{Cluster, read_message};
 
@@ -40,6 +41,7 @@ pub(super) struct NodeConnection {
     session_count: Arc<AtomicU64>,
     /// The `session_count` at which the node last showed that its log holds the latest verified header.
     checked_session: AtomicU64,
+    pub head_check: HeadCheck,
 }
 
 impl NodeConnection {
@@ -52,12 +54,17 @@ impl NodeConnection {
             demoted_until: Mutex::new(None),
             session_count: Arc::default(),
             checked_session: AtomicU64::new(0),
+            head_check: HeadCheck::default(),
         }
+    }
+
+    pub fn get_session(&self) -> u64 {
+        self.session_count.load(Ordering::SeqCst)
     }
 
     /// Returns the number of the current session, unless it has been marked as checked.
     pub fn find_unchecked_session(&self) -> Option<u64> {
-        let session = self.session_count.load(Ordering::SeqCst);
+        let session = self.get_session();
         (self.checked_session.load(Ordering::SeqCst) < session).then_some(session)
     }
 

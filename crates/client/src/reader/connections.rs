@@ -50,7 +50,7 @@ impl Connections {
 
     /// Returns the node's reply, which is unverified but for proofs of other epochs. It has no timeout.
     pub async fn send_query(
-        &self,
+        self: &Arc<Self>,
         node: NodeIndex,
         min_height: u64,
         query: Query,
@@ -68,6 +68,17 @@ impl Connections {
         let known = has_proofs.then(|| self.cluster.get_latest_finality()).flatten();
         let connection = self.get_connection(node);
         let mut reply = connection.send_request(min_height, query).await?;
+        let newest_header = reply
+            .answer
+            .iter_finality_proofs()
+            .map(|it| *it.get_certified_header())
+            .max_by_key(|it| it.height);
+        if let Some(header) =
+            newest_header.filter(|_| !connection.head_check.has_passed(connection.get_session()))
+        {
+            // Boxed, since it is rare and would enlarge the future of every read.
+            Box::pin(self.clone().check_node_head(connection.clone(), header)).await?;
+        }
         let is_behind = known.as_ref().is_some_and(|known| reply.height < known.header.height);
         if let Some(session) = connection.find_unchecked_session().filter(|_| has_proofs && !is_behind) {
             if let Some(header) = known.map(|proof| proof.header) {

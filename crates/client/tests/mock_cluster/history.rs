@@ -145,10 +145,8 @@ async fn history_of_a_pruned_period_holds_captures_and_voids() {
 async fn history_of_a_pruned_period_does_not_wait_for_a_silent_verifier() {
     let cluster = start_cluster(TAMPERS[0], Vec::new(), [&MINORITY[..], &MAJORITY].concat());
     cluster.set_query_handler([MINORITY[0]], |_, _, _| None);
-    let (timeout, expected) = (Duration::from_secs(20), cluster.lock_chain().list_entries());
-    let reader = cluster.create_reader().with_timeout(timeout);
-    let page = tokio::time::timeout(timeout, reader.read_account_history(2, 0..u64::MAX, 0, 10)).await;
-    assert_eq!(page.unwrap().unwrap().entries, expected);
+    let (reader, expected) = (cluster.create_reader(), cluster.lock_chain().list_entries());
+    assert_eq!(tokio::time::timeout(LONG_TIMEOUT / 2, read_whole_history(&reader)).await, Ok(expected));
 }
 
 #[tokio::test]

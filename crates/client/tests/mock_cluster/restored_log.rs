@@ -1,11 +1,12 @@
 //! Clients that outlive a restore of the whole cluster from an older backup.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_client::{
-    BlockCursor, BlockStream, LogChange, ReadError, SubmitError, Submitter, SubmitterConfig,
+    BlockCursor, BlockStream, LogChange, ReadError, SubmitError, Submitter, SubmitterConfig, get_unix_time_us,
 };
-use attestlog_types::wire::QueryError;
+use attestlog_types::wire::{BlockSelector, Query, QueryError};
 
 use crate::chain::Chain;
 use crate::cluster::*;
@@ -117,6 +118,68 @@ async fn reader_reports_a_restore_that_undoes_a_replacement_of_the_verifiers() {
     cluster.set_query_handler(cluster.iter_untrusted_nodes(), |_, _, _| Some(Err(QueryError::NotReady)));
     restore_cluster(&cluster, 9);
     let reader = reader.with_timeout(Duration::from_millis(100));
+    let wait_for_change =
+        async { while !matches!(reader.read_account(1).await, Err(ReadError::LogChanged(_))) {} };
+    tokio::time::timeout(LONG_TIMEOUT, wait_for_change).await.unwrap();
+}
+
+/// Restores the cluster to a log of `height` blocks. The observer keeps a replaced one, which is a minute older.
+fn start_with_stale_observer(height: u64, is_lying: bool) -> MockCluster {
+    let cluster = MockCluster::start();
+    let mut replaced_log = Chain::new(cluster.keys.clone());
+    while replaced_log.get_height() < ORIGINAL_HEIGHT {
+        replaced_log.append_block_at(get_unix_time_us() - 60_000_000, &[]);
+    }
+    append_blocks(&cluster, height);
+    let replaced_log = Arc::new(replaced_log);
+    cluster.set_query_handler([OBSERVER], move |chain, node, query| {
+        let is_disguised = is_lying && matches!(query, Query::Finality(_));
+        let log: &Chain = if is_disguised { chain } else { &replaced_log };
+        Some(log.answer_query(node, query))
+    });
+    cluster
+}
+
+#[tokio::test]
+async fn node_that_missed_a_restore_stops_no_reader() {
+    let cluster = start_with_stale_observer(3, false);
+    let reader = cluster.create_reader();
+    reader.confirm_fresh_height().await.unwrap();
+    let pinned_reader = reader.with_pinned_node(OBSERVER).with_min_height(0);
+    assert!(pinned_reader.read_finality(BlockSelector::Latest).await.is_err());
+    assert_eq!(reader.read_account(1).await.unwrap().height, 3);
+}
+
+/// Returns whether a new reader accepts the observer's block at height 2.
+async fn is_replaced_block_read(cluster: &MockCluster) -> bool {
+    let reader = cluster.create_reader().with_pinned_node(OBSERVER);
+    reader.read_blocks(2, 1, Duration::ZERO).await.is_ok()
+}
+
+#[tokio::test]
+async fn new_reader_refuses_the_blocks_of_a_node_that_missed_a_restore() {
+    for height in [3, 9] {
+        let cluster = start_with_stale_observer(height, false);
+        // On a busy machine, the verifiers' verdict may miss its second.
+        let wait_for_refusal = async { while is_replaced_block_read(&cluster).await {} };
+        tokio::time::timeout(LONG_TIMEOUT, wait_for_refusal).await.unwrap();
+    }
+}
+
+/// A known issue: nothing links an old block to the head.
+#[tokio::test]
+#[should_panic(expected = "a replaced block was read")]
+async fn new_reader_refuses_a_replaced_block_from_a_node_that_shows_the_current_head() {
+    assert!(!is_replaced_block_read(&start_with_stale_observer(9, true)).await, "a replaced block was read");
+}
+
+#[tokio::test]
+async fn reader_reports_a_restore_if_its_lost_block_was_dated_ahead() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().append_block_at(get_unix_time_us() + 3_600_000_000, &[]);
+    let reader = cluster.create_reader().with_timeout(Duration::from_millis(500));
+    while reader.confirm_fresh_height().await.is_err() {}
+    restore_cluster(&cluster, 9);
     let wait_for_change =
         async { while !matches!(reader.read_account(1).await, Err(ReadError::LogChanged(_))) {} };
     tokio::time::timeout(LONG_TIMEOUT, wait_for_change).await.unwrap();

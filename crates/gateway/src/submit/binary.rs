@@ -10,8 +10,8 @@ use attestlog_api::json::UNDISCLOSED_ENTRY_DETAIL;
 use attestlog_api::scheduling::Party;
 use attestlog_api::{Problem, create_submitted_reply};
 use attestlog_client::{LookupResult, Outcome, Reader, Receipt, UnknownReason, find_first_position};
-use attestlog_types::wire::{RelayedAnswer, encode_frame};
-use attestlog_types::{Envelope, Operation};
+use attestlog_types::wire::{MAX_REPLY_BYTES, RelayedAnswer, encode_frame};
+use attestlog_types::{BlockReceipt, Envelope, Operation};
 use axum::extract::State;
 use axum::response::Response;
 use futures_util::stream::{self, StreamExt};
@@ -24,6 +24,8 @@ use crate::proofs::{iter_proven_operations, merge_receipts, prove_absence};
 use crate::request::{CompatiblePackage, NamespaceHeader, can_disclose, decode_operations};
 
 const MAX_CONCURRENT_READS: usize = 32;
+/// Leaves room for the statements about absent ids.
+const MAX_RECEIPT_BYTES: usize = MAX_REPLY_BYTES / 2;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -130,10 +132,25 @@ impl SharedState {
         let undisclosed_ids = HashSet::<_>::from_iter(&reply.answer.unavailable);
         absent_ids.retain(|id| !undisclosed_ids.contains(id));
         reply.answer.receipts = merge_receipts(receipts.into_iter(), can_disclose);
+        if truncate_receipts(&mut reply.answer.receipts, MAX_RECEIPT_BYTES) {
+            reply.detail =
+                "the proofs exceed the size of a reply; repeat the operations that are pending".into();
+        }
         reply.expiry_proof =
             timeout_at(deadline, prove_absence(&reader, &absent_ids)).await.unwrap_or_default();
         Ok(create_submitted_reply(party, encode_frame(&reply)))
     }
+}
+
+/// Keeps those of `receipts` that begin within `max_bytes`. Returns whether there were more.
+fn truncate_receipts(receipts: &mut Vec<BlockReceipt>, max_bytes: usize) -> bool {
+    let (receipt_count, mut byte_count) = (receipts.len(), 0);
+    receipts.retain(|receipt| {
+        let is_kept = byte_count < max_bytes;
+        byte_count += borsh::object_length(receipt).expect("a receipt can be encoded");
+        is_kept
+    });
+    receipts.len() < receipt_count
 }
 
 /// One unknown member makes a whole group unknown, but the caller derives that from a proof for each member.
@@ -181,4 +198,26 @@ async fn read_first_attempts(
         }));
     }
     stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS).collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
+    use attestlog_types::{FinalityProof, TransferId};
+
+    use super::*;
+
+    #[test]
+    fn receipts_beyond_the_limit_are_omitted_and_one_always_remains() {
+        let cluster = TestCluster::new(&[1], 1, 2);
+        let envelope = cluster.sign_envelope(vec![Operation::new_transfer(TransferId::new(1, 0), 1, 2, 5)]);
+        let block =
+            build_unexecuted_block(cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &[envelope]);
+        let receipt = BlockReceipt::new(&block, vec![0], FinalityProof::new_genesis(&cluster.genesis));
+        let length = encode_frame(&receipt).len();
+        for (max_bytes, expected) in [(1, (true, 1)), (2 * length, (true, 2)), (3 * length, (false, 3))] {
+            let mut receipts = vec![receipt.clone(); 3];
+            assert_eq!((truncate_receipts(&mut receipts, max_bytes), receipts.len()), expected);
+        }
+    }
 }

@@ -188,3 +188,23 @@ fn damaged_hold_or_terms_are_not_read_and_only_their_chunk_is_repaired() {
         );
     }
 }
+
+/// A known issue: a block's work is bounded, and the number of holds with one deadline is not.
+#[test]
+#[should_panic(expected = "holds are open 10 s after their deadline")]
+fn every_hold_is_released_within_10_seconds() {
+    let mut fixture = Fixture::new(1000);
+    for _ in 0..20 {
+        let holds = Vec::from_iter((0..60_000).map(|index| create_hold(&mut fixture, 2 + index % 999, 1, 1)));
+        fixture.build_block(&holds);
+        fixture.finalize_and_release();
+    }
+    let end_ms = fixture.time_ms + 11_000;
+    while fixture.time_ms < end_ms {
+        fixture.time_ms += 100;
+        fixture.build_block(&[]);
+        fixture.finalize_and_release();
+    }
+    let open_count = fixture.ledger.get_capacity_usage().total.0[Resource::Holds as usize];
+    assert!(open_count == 0, "{open_count} holds are open 10 s after their deadline");
+}

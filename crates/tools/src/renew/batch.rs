@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use attestlog_api::json::encode_epoch_proofs;
+use attestlog_client::ReadError;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
-use attestlog_types::{FinalityProof, RangeReceipt, VerifyError};
+use attestlog_types::wire::QueryError;
+use attestlog_types::{FinalityProof, Header, RangeReceipt, VerifyError};
 use rayon::prelude::*;
 
 use super::RenewedKind;
@@ -49,9 +51,24 @@ impl BatchRenewer<'_> {
             texts.par_iter().map(|text| Document::<T>::parse(&epochs, name, text)).collect();
         let heights = documents.iter().flatten().flat_map(Document::iter_unconfirmed_heights);
         let finalities = self.fetch_proofs(&epochs, heights.collect());
+        // The certificate of a block that a restore has dropped stays valid until its keys retire.
+        let get_droppable_header = |proof: &CheckedProof<T>| {
+            Some(proof.stored.proof.get_finality().header)
+                .filter(|it| epochs.check_current_keys(it.epoch).is_ok())
+        };
+        let proofs = documents.iter().flatten().flat_map(|document| &document.proofs);
+        let log_headers =
+            self.fetch_headers(proofs.filter_map(get_droppable_header).map(|it| it.height).collect());
         let epoch_proofs = encode_epoch_proofs(&self.source.get_epochs(), self.known_epoch);
         let renew_document = |document: Document<T>| {
             let is_renewed = document.iter_unconfirmed_heights().next().is_some();
+            for header @ Header { height, .. } in document.proofs.iter().filter_map(get_droppable_header) {
+                match &log_headers[&height] {
+                    Ok(held) if held.is_none_or(|held| held == header) => {}
+                    Ok(_) => return Err(VerifyError::NotInLog { height }.into()),
+                    Err(error) => return Ok(Outcome::Unavailable(anyhow!("{error:#}"))),
+                }
+            }
             let mut proof_texts = Vec::new();
             for CheckedProof { mut stored, needs_renewal } in document.proofs {
                 if needs_renewal {
@@ -77,6 +94,20 @@ impl BatchRenewer<'_> {
         } else {
             Outcome::Invalid(error)
         }
+    }
+
+    /// A header is `None` if the source does not hold it.
+    fn fetch_headers(&self, heights: BTreeSet<u64>) -> BTreeMap<u64, Result<Option<Header>>> {
+        let Some(head) = heights.first().map(|_| self.source.read_head()) else { return BTreeMap::new() };
+        let fetch_header = |height| {
+            let (name, head) = (&self.source.name, head.as_ref().map_err(|error| anyhow!("{error:#}"))?);
+            ensure!(height <= head.height, "{name} ends at height {}, below {height}", head.height);
+            match self.source.read_header(height) {
+                Err(error) if is_pruned(&error) || self.source.lacks_block(height) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        heights.into_par_iter().map(|height| (height, fetch_header(height))).collect()
     }
 
     fn fetch_proofs(
@@ -105,4 +136,9 @@ impl BatchRenewer<'_> {
         );
         Ok(finality)
     }
+}
+
+fn is_pruned(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ReadError::Pruned { .. }))
+        || matches!(error.downcast_ref(), Some(QueryError::Pruned(_) | QueryError::PossiblyPruned(_)))
 }

@@ -132,6 +132,10 @@ impl LogAccess for ArchiveAccess {
             .map_err(|error| self.convert_read_error(error))
     }
 
+    fn lacks_block(&self, height: u64) -> bool {
+        matches!(self.reader.read_header(height), Err(StorageError::NotHeld { .. }))
+    }
+
     fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
         Ok(self.reader.get_epochs().get_proofs(from_epoch).to_vec())
     }

@@ -71,6 +71,11 @@ pub trait LogAccess: Send + Sync {
         self.read_finality(BlockSelector::Latest)
     }
 
+    /// Returns whether the source is a copy on disk that does not hold the final block at `height`.
+    fn lacks_block(&self, _height: u64) -> bool {
+        false
+    }
+
     /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch>;
 

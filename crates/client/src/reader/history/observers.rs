@@ -1,6 +1,7 @@
 //! Reads of a history that only observers hold. They have no stake, so the pages of all of them are merged.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use attestlog_types::NodeIndex;
 use attestlog_types::wire::{Answer, LoggedEntry, QueryReply};
@@ -14,6 +15,8 @@ use crate::{LookupResult, NodeError, ReadError};
 
 /// A verifier's page gets this fraction of the reader's timeout.
 const VERIFIER_TIMEOUT_DIVISOR: u32 = 5;
+/// A silent verifier delays every page, so a long timeout must not lengthen that wait further.
+const MAX_VERIFIER_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_PROOFS: usize = 32;
 
 impl Reader {
@@ -58,8 +61,10 @@ impl Reader {
 
     /// Less than a third of the stake may have a longer retention. Such pages only add entries, so none is required.
     async fn collect_verifier_pages(&self, request: &PageRequest) -> Vec<HistoryPage> {
-        let (reader, committee) =
-            (&self.with_timeout(self.timeout / VERIFIER_TIMEOUT_DIVISOR), self.get_committee());
+        let (reader, committee) = (
+            &self.with_timeout(MAX_VERIFIER_TIMEOUT.min(self.timeout / VERIFIER_TIMEOUT_DIVISOR)),
+            self.get_committee(),
+        );
         let verifiers = committee
             .get_verifiers()
             .filter(|node| !self.is_pinned() && !self.begins_after_page(*node, request));

@@ -1,0 +1,37 @@
+"""A default lookup by a client that is created after a restore must not report a dropped payment as committed.
+
+The client has the URLs of every verifier and of one honest observer, which still runs with the replaced log and
+reaches no peer. --control stops that observer.
+"""
+
+import logging
+import time
+import uuid
+
+import attestlog
+from case_support import run_case
+from isolated_observer_support import OBSERVER, get_url, start_restored_cluster
+
+
+def find_faults():
+    logging.getLogger("attestlog").setLevel(logging.ERROR)
+    with start_restored_cluster() as (status, lost_payment):
+        genesis, faults = attestlog.Genesis.load_file("cluster/genesis.json"), []
+        urls = [get_url(status, name) for name in [OBSERVER, *(f"verifier-{index}" for index in range(4))]]
+        new_head = attestlog.Client(genesis, node_urls=urls[1:], node_token=status["token"]).read_head()
+        for options in [{}, {"min_height": new_head.height}]:
+            # The id must expire first, and on a busy machine the other servers may miss their second.
+            deadline = time.monotonic() + 30
+            while True:
+                client = attestlog.Client(genesis, node_urls=urls, node_token=status["token"], **options)
+                [outcome] = client.look_up_outcomes([uuid.UUID(lost_payment["id"])])
+                if outcome.status is attestlog.Status.EXPIRED or time.monotonic() > deadline:
+                    break
+                time.sleep(0.2)
+            if outcome.status is not attestlog.Status.EXPIRED:
+                faults.append(f"a new client with the options {options} says {outcome.status}, expected expired")
+        return faults
+
+
+if __name__ == "__main__":
+    run_case(find_faults)
