@@ -238,7 +238,11 @@ fn deliver_messages(node: NodeIndex, messages: &[Message]) {
         final_certificate: None,
         unfinalized_blocks: Vec::new(),
     };
-    let get_time = |monotonic_us| Time { monotonic_us, wall_us: GENESIS_TIMESTAMP_US + monotonic_us };
+    let get_time = |monotonic_us| Time {
+        monotonic_us,
+        wall_us: GENESIS_TIMESTAMP_US + monotonic_us,
+        is_unconfirmed: false,
+    };
     let mut core = Core::new(
         CoreConfig { has_history_gate: false, ..CoreConfig::default() },
         attestlog_types::Membership::from_genesis(genesis.clone(), node, key),

@@ -222,7 +222,11 @@ impl NodeClock {
         self.last_step = now;
         (now.boot_us >= self.next_poll_us).then(|| {
             let elapsed_us = now.boot_us.saturating_sub(self.poll_reset_us);
-            self.next_poll_us = now.boot_us + elapsed_us.clamp(FIRST_POLL_INTERVAL_US, poll_interval_us);
+            // Such a sequencer cuts no block, so it must hear soon that the verifiers have returned.
+            let is_waiting =
+                self.committee.is_sequencer(self.node) && self.find_cluster_offset_us().is_none();
+            let max_interval_us = if is_waiting { STEP_INTERVAL_US } else { poll_interval_us };
+            self.next_poll_us = now.boot_us + elapsed_us.clamp(FIRST_POLL_INTERVAL_US, max_interval_us);
             ClockMessage::Request { sent_us: now.boot_us }
         })
     }

@@ -93,7 +93,7 @@ impl OperationLimit {
 mod tests {
     use super::*;
 
-    const NOW: Time = Time { monotonic_us: 1_000, wall_us: 5_030_000 };
+    const NOW: Time = Time { monotonic_us: 1_000, wall_us: 5_030_000, is_unconfirmed: false };
     const IDLE: Pipeline = Pipeline {
         unlocked_blocks: 0,
         unfinalized_blocks: 0,

@@ -14,6 +14,8 @@ pub struct Time {
     pub monotonic_us: u64,
     /// The cluster's time in microseconds since the Unix epoch, for block timestamps only.
     pub wall_us: u64,
+    /// `wall_us` is only this machine's clock, or is known to be wrong. No block is stamped with it.
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -1,7 +1,7 @@
 //! Runs the node's `NodeClock` on a thread of its own, and keeps its anchor in the node's directory.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -87,6 +87,8 @@ pub struct SharedClock {
     clock: Mutex<NodeClock>,
     /// A copy of the offset of `clock`, which the consensus thread reads for every input.
     offset_us: AtomicI64,
+    /// Likewise, whether `NodeClock::find_cluster_offset_us` has a result.
+    has_cluster_time: AtomicBool,
     node_directory: PathBuf,
     /// Unset until the peer network has started.
     network: OnceLock<PeerNetwork>,
@@ -105,7 +107,14 @@ impl SharedClock {
         let (genesis, committee) = (membership.epochs.get_genesis(), membership.committee.clone());
         let clock = NodeClock::new(genesis, committee, membership.own.id, state, MachineTime::read());
         let offset_us = clock.get_offset_us().into();
-        Self { clock: Mutex::new(clock), offset_us, node_directory, network: OnceLock::new() }
+        let has_cluster_time = clock.find_cluster_offset_us().is_some().into();
+        Self {
+            clock: Mutex::new(clock),
+            offset_us,
+            has_cluster_time,
+            node_directory,
+            network: OnceLock::new(),
+        }
     }
 
     pub fn set_committee(&self, committee: Arc<Committee>) {
@@ -115,6 +124,10 @@ impl SharedClock {
     /// Returns the cluster's time in microseconds since the Unix epoch.
     pub fn get_time_us(&self) -> u64 {
         MachineTime::read_boot_us().saturating_add_signed(self.offset_us.load(Ordering::Relaxed))
+    }
+
+    pub fn has_cluster_time(&self) -> bool {
+        self.has_cluster_time.load(Ordering::Acquire)
     }
 
     /// Returns `get_time_us`, unless that is only this machine's wall clock or is known to be wrong.
@@ -181,6 +194,7 @@ fn run_step(shared: &Shared, network: &PeerNetwork) -> DurableClockState {
         clock.set_accepted_offset(accepted_offset_us);
         let request = clock.run_step(MachineTime::read(), final_timestamp_us);
         let previous_offset_us = shared.clock.offset_us.swap(clock.get_offset_us(), Ordering::Relaxed);
+        shared.clock.has_cluster_time.store(clock.find_cluster_offset_us().is_some(), Ordering::Release);
         (request, clock.get_offset_us() - previous_offset_us, clock.get_durable_state())
     };
     if step_us.unsigned_abs() > STEP_INTERVAL_US {

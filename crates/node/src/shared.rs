@@ -87,7 +87,9 @@ impl Shared {
     }
 
     pub fn read_clocks(&self) -> Time {
-        Time { monotonic_us: self.get_monotonic_us(), wall_us: self.clock.get_time_us() }
+        // The flag is read first, because it is cleared after the time is set.
+        let is_unconfirmed = !self.clock.has_cluster_time();
+        Time { monotonic_us: self.get_monotonic_us(), wall_us: self.clock.get_time_us(), is_unconfirmed }
     }
 
     /// Starts a thread whose error stops the node.

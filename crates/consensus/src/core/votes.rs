@@ -155,7 +155,7 @@ mod tests {
             final_certificate: None,
             unfinalized_blocks: Vec::new(),
         };
-        let (key, now) = (node_keys[4].clone(), Time { monotonic_us: 0, wall_us: 0 });
+        let (key, now) = (node_keys[4].clone(), Time::default());
         let mut core = Core::new(
             CoreConfig::default(),
             attestlog_types::Membership::from_genesis(genesis, 4, key),

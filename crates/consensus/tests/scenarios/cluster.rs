@@ -447,6 +447,10 @@ impl Cluster {
 
     pub fn get_time(&self, node: NodeIndex) -> Time {
         let offset_us = self.nodes[usize::from(node)].clock_offset_us;
-        Time { monotonic_us: self.now_us, wall_us: GENESIS_TIMESTAMP_US + self.now_us + offset_us }
+        Time {
+            monotonic_us: self.now_us,
+            wall_us: GENESIS_TIMESTAMP_US + self.now_us + offset_us,
+            is_unconfirmed: false,
+        }
     }
 }

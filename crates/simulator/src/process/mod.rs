@@ -17,6 +17,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use attestlog_catchup::SyncMessage;
+use attestlog_clock::NodeClock;
 use attestlog_consensus::{ComplaintReason, CoreStatus, Report, Time};
 use attestlog_driver::{DriverEvent, PeerFrame};
 use attestlog_ledger::ExecutionFault;
@@ -77,6 +78,12 @@ impl Machine {
         Time {
             monotonic_us: world.now_us - self.boot_us,
             wall_us: self.clock.get_time_us(world).saturating_add_signed(offset_us),
+            is_unconfirmed: self
+                .clock
+                .node_clock
+                .as_ref()
+                .and_then(NodeClock::find_cluster_offset_us)
+                .is_none(),
         }
     }
 
