@@ -57,6 +57,8 @@ pub struct RunOptions {
     pub changes_epochs: bool,
     /// Draws the cluster and the faults from this seed, so that the run's own seed varies the load and the delays.
     pub scenario_seed: Option<u64>,
+    /// See `Setup::protocol_version`.
+    pub protocol_version: Option<u16>,
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
 }
@@ -216,6 +218,7 @@ impl RandomRun {
         }
         setup.core.has_history_gate = !options.disables_history_gate;
         setup.core.faults.disabled_rule = options.disabled_rule;
+        setup.protocol_version = options.protocol_version;
         (setup.uses_real_signatures, setup.prints_trace) =
             (options.uses_real_signatures, options.prints_trace);
         let simulation = Simulation::new(setup);

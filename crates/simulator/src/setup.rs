@@ -66,6 +66,8 @@ pub struct Setup {
     /// Replaces `max_execution_delay_us` for the executor. It is off by default because faults need no heavy load,
     /// and tests of overload turn it on. See `journal/simulated-overload.md`.
     pub cost_model: Option<CostModel>,
+    /// That of the genesis. `None` is the initial version, which a log of release 0.2.0 has.
+    pub protocol_version: Option<u16>,
     /// Uses Ed25519, and passes every message through its wire encoding.
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
@@ -110,6 +112,7 @@ impl Setup {
             payment_interval_us: 50 * MILLISECOND,
             traffic: None,
             cost_model: None,
+            protocol_version: None,
             uses_real_signatures: false,
             prints_trace: false,
         }
@@ -141,6 +144,7 @@ impl Setup {
             genesis.id_window_after_ms = self.id_window_after_ms;
             genesis.id_window_before_ms = genesis.id_window_before_ms.min(self.id_window_after_ms / 4);
             genesis.max_clock_skew_ms = genesis.max_clock_skew_ms.min(self.id_window_after_ms / 2);
+            genesis.protocol_version = self.protocol_version;
             genesis.block_interval_ms = self.block_interval_ms;
             genesis.nodes.extend((0..self.observer_count).map(|index| {
                 let name = format!("observer-{index}");

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use attestlog_consensus::rules::Rule;
 use attestlog_simulator::{RunOptions, RunSummary, Usage, run_seed, times_liars};
+use attestlog_types::protocol_version::get_latest_version;
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 
@@ -45,6 +46,9 @@ struct Arguments {
     /// Take the cluster and the faults from this seed, and vary only the load and the delays
     #[arg(long, global = true)]
     variants_of: Option<u64>,
+    /// Start at the latest protocol version, as a new cluster does, and not at the initial one
+    #[arg(long, global = true)]
+    latest_protocol: bool,
     /// Use Ed25519 and the wire encoding, which is slower
     #[arg(long, global = true)]
     real_signatures: bool,
@@ -111,6 +115,7 @@ fn main() -> ExitCode {
         disables_history_gate: arguments.disable_history_gate,
         changes_epochs: arguments.epochs,
         scenario_seed: arguments.variants_of,
+        protocol_version: arguments.latest_protocol.then(get_latest_version),
         uses_real_signatures: arguments.real_signatures,
         prints_trace,
     };
