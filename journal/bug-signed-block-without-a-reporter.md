@@ -24,6 +24,19 @@ among them `verifiers_locked_on_rival_blocks_converge_without_the_faulty_one`, `
 
 In the first run D's report reached the second sequencer before D crashed. Unless B and C demanded evidence of that before they signed Y, then A, B, C and the third sequencer hold the same data in both runs.
 So a fix makes every verifier check every handover: a quorum's signed reports, and signed evidence for each block that is passed over as unavailable, postdated or irreproducible.
-Tips need that evidence too, or a faulty sequencer could backdate one. Nothing shows that this is impossible. It is a new handover on the path of the 5 s bound, and has not been built.
+Tips need that evidence too, or a faulty sequencer could backdate one. Nothing shows that this is impossible.
+
+**A second attempt: verifiers check the handover.** The leader broadcast the tips of a quorum of its choice, and verifiers attested only blocks on one chain with all of them. Every quorum has a member of an honest
+blocking set, so its block stays. A quorum that omits a tip is itself the evidence against it, so an unavailable block needs no extra round. A verifier dropped a tip once a later view's quorum had omitted it.
+The prototype left the reports unsigned. The test of the faulty successor and the other carry-over scenarios passed. Six of the 34 scenarios that were run failed:
+
+| Scenarios | What a complete design needs |
+| --- | --- |
+| Four of `divergence` stopped the log | Verifiers that signed a block cannot be left out of the quorum when a blocking set dissents from it. The handover must carry those dissents, and every verifier must check them. |
+| `rival_blocks_for_different_verifiers_surface_in_the_reports` stopped the log | After an equivocation no quorum's tips are on one chain. Exempting both tips lets a liar extend an honest block in two ways, and the next liar drop it. So the handover must carry headers down to the fork. |
+| `log_resumes_after_a_hidden_lock_and_many_rivals` | Not traced. Its liars send no such message. |
+
+The remaining work is those two kinds of evidence, signed reports, their storage, a protocol version and the model. Every rotation would also verify a quorum of further signatures.
+That did not fit the time left to test it, so the prototype was removed.
 
 **Tests**, both expected to fail: `tests/cases/core/k50_signed_block_replaced.py` and `faulty_successor_displaces_no_block_that_a_blocking_set_signed`.

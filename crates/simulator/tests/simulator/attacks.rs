@@ -364,18 +364,19 @@ fn three_liars_that_starve_the_standbys_keep_the_bound_with_a_block_interval_of_
     }
 }
 
+pub const FLOOD_STRATEGY: &str = "sequencer_behavior=ShowCertificatesToFew term=1100 short_term=650 first_proposal=480 \
+    proposal_targets=blocking_set omits_bodies=yes lock_delay=190 finality_delay=never \
+    handover_delay=never certificate_targets=verifiers reply_delay=never false_proposals=yes \
+    heartbeat_interval=420 pong_delay=never padding=own envelope_delay=never victim_ratio=256 \
+    refusal=exceeds_credit overdue_delay=480 receipt_delay=never credit_claim=unlimited \
+    false_reports=distinct batch_delay=190 equivocates_batches=yes stream_flood=valid bulk_claim=flood \
+    client_flood=no_backlog verifier_behavior=ExtremeValues timeout_delay=950 false_relays=yes";
+
 /// Known issue: every seed takes over 6 s, and some payments reach their timeout.
 #[test]
 #[should_panic(expected = "achieved")]
 fn three_liars_with_a_flooding_client_keep_the_bound_with_a_block_interval_of_200_ms() {
-    let strategy = "sequencer_behavior=ShowCertificatesToFew term=1100 short_term=650 first_proposal=480 \
-        proposal_targets=blocking_set omits_bodies=yes lock_delay=190 finality_delay=never \
-        handover_delay=never certificate_targets=verifiers reply_delay=never false_proposals=yes \
-        heartbeat_interval=420 pong_delay=never padding=own envelope_delay=never victim_ratio=256 \
-        refusal=exceeds_credit overdue_delay=480 receipt_delay=never credit_claim=unlimited \
-        false_reports=distinct batch_delay=190 equivocates_batches=yes stream_flood=valid bulk_claim=flood \
-        client_flood=no_backlog verifier_behavior=ExtremeValues timeout_delay=950 false_relays=yes";
-    let attack = Attack { has_costs: true, block_interval_ms: Some(200), ..create_attack(3, strategy) };
+    let attack = Attack { has_costs: true, block_interval_ms: Some(200), ..create_attack(3, FLOOD_STRATEGY) };
     for seed in 1..=32 {
         require_max_delay(Attack { seed, duration_us: 12 * SECOND, ..attack }, RESUME_TIMEOUT_US);
     }

@@ -10,6 +10,7 @@ mod delayed_catch_up;
 mod divergence;
 mod epochs;
 mod history;
+mod known_delays;
 mod outages;
 mod overload;
 mod random;
