@@ -185,20 +185,17 @@ pub(crate) fn read_or_rebuild_manifest(directory: &Directory, genesis: &Genesis)
     Ok((Manifest { sealed, ..Manifest::new(Condition::Damaged) }, true))
 }
 
-/// Returns the end of the last segment that is readable and ends with a certificate.
+/// Returns the last certified block of the readable segments. A downloaded segment seldom ends with one.
 pub(crate) fn find_last_certified_header(
     directory: &Directory,
     genesis: &Genesis,
 ) -> Result<Option<CertifiedHeader>> {
     for range in list_segments(directory)?.current.into_iter().rev() {
         let file = SegmentFile::open(directory, range, OpenMode::Read, genesis.get_cluster_id());
-        let frame = match file.and_then(|file| file.read_headers(file.get_frame_count() - 1)) {
-            Err(error) if error.is_damage() => continue,
-            result => result?,
-        };
-        if let Some(certificate) = frame.find_certificate(range.last_height) {
-            let header = frame.headers[frame.get_index(range.last_height)];
-            return Ok(Some(CertifiedHeader { header, certificate: certificate.clone() }));
+        match file.and_then(|file| file.find_last_certified_header()) {
+            Ok(None) => {}
+            Err(error) if error.is_damage() => {}
+            result => return result,
         }
     }
     Ok(None)

@@ -288,6 +288,7 @@ impl<'a> Survey<'a> {
             Some((final_height, kind, name)) if final_height > height => bail!(
                 "the {kind} of {name} reaches height {final_height}, but the members would continue from height {height}. \
                  Restore that {kind} on a sequencer or an observer with `attestlog restore --allow-gaps --input DIRECTORY`. \
+                 If that ends at height {height}, no certificate proves the later blocks, so move the {kind} aside. \
                  To give up its blocks instead, add --without {name}"
             ),
             _ => Ok(()),

@@ -17,7 +17,7 @@ use crate::epochs::replace_proofs;
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
-use crate::segment::{FrameHeaders, SectionCursor, SegmentFile};
+use crate::segment::{FrameHeaders, SectionCursor, SegmentFile, SegmentWriter};
 
 const RECORD_NAME: &str = "archive-record";
 
@@ -227,7 +227,12 @@ impl ArchiveDirectory {
         };
         if !self.segments.ranges.iter().any(|range| contains(range, &added)) {
             let ranges = Arc::make_mut(&mut self.segments.ranges);
-            ranges.retain(|range| !contains(&added, range));
+            for range in ranges.extract_if(.., |range| contains(&added, range)) {
+                // It is a copy from `extend_to_certificate`, and harmless if it stays.
+                if range.first_height == added.first_height {
+                    let _ = self.segments.directory.remove_file(&range.format_file_name());
+                }
+            }
             ranges.insert(ranges.partition_point(|range| range.first_height < added.first_height), added);
         }
         self.listed_heights = subtract_ranges(self.listed_heights.drain(..).chain([added.get_heights()]), []);
@@ -245,6 +250,27 @@ impl ArchiveDirectory {
             replaced_times.write_file(&self.segments.directory, self.segments.cluster_id)?;
         }
         Ok(())
+    }
+
+    /// Copies the blocks that follow `height` up to the next certificate, unless the archive has them, and returns the
+    /// height of that certificate. Nothing else would prove the last blocks of a downloaded segment.
+    pub fn extend_to_certificate(&mut self, context: &Context, height: u64) -> Result<u64> {
+        // The log's own gaps and damage are reported elsewhere.
+        let read_proof = |height| context.reader.read_finality_proof(height);
+        let Ok(proof) = read_proof(height).or_else(|_| read_proof(height + 1)) else { return Ok(height) };
+        let last_height = proof.get_certified_header().height;
+        if self.list_runs().iter().any(|run| run.first_height <= height && run.last_height >= last_height) {
+            return Ok(last_height);
+        }
+        let mut writer = SegmentWriter::new(self.segments.directory.clone(), "tail", context.config.clone());
+        for next_height in height + 1..=last_height {
+            let Ok(block) = context.reader.read_block(next_height) else { return Ok(height) };
+            let certificate = proof.certificate.clone().filter(|_| next_height == last_height);
+            writer.add_block(block.as_ref().into(), certificate)?;
+        }
+        writer.finish_segment()?;
+        writer.take_finished_ranges().into_iter().try_for_each(|range| self.add_segment(context, range))?;
+        Ok(last_height)
     }
 
     /// Makes the node claim the archived blocks that a hash links to its log. Fails, and claims none, if the archive

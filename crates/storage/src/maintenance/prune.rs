@@ -102,9 +102,11 @@ impl Pruner {
                 Err(error) if !error.is_damage() => return Err(error),
                 _ => return Ok(SEARCH_INTERVAL),
             }
+            let archived_height = find_archived_end(context, archive, segment.range.last_height);
+            let certified_height = archive.extend_to_certificate(context, archived_height)?;
             if !is_above_hole {
-                pruned_height = find_archived_end(context, archive, pruned_height);
-                archive.seal_up_to(pruned_height)?;
+                pruned_height = archived_height;
+                archive.seal_up_to(certified_height)?;
             }
         }
         let _ = context.reader.record_early_pauses(segment.range);

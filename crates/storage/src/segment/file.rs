@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use attestlog_types::{Block, Hash, TransferId};
+use attestlog_types::{Block, Hash, Header, TransferId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -13,6 +13,7 @@ use crate::catalog::{HeldRange, coalesce_ranges};
 use crate::container::{ContainerReader, ContainerWriter, Footer, Section};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OpenMode};
+use crate::manifest::CertifiedHeader;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Frame {
@@ -77,6 +78,22 @@ impl SegmentFile {
     /// the segment's own range satisfies.
     pub fn find_frame(&self, predicate: impl Fn(&HeldRange) -> bool) -> usize {
         self.footer.frames.partition_point(|frame| !predicate(&frame.range)).min(self.get_frame_count() - 1)
+    }
+
+    pub fn find_last_certified_header(&self) -> Result<Option<CertifiedHeader>> {
+        for frame_index in (0..self.get_frame_count()).rev() {
+            let frame = self.read_headers(frame_index)?;
+            let certify_header = |header: &Header| {
+                Some(CertifiedHeader {
+                    header: *header,
+                    certificate: frame.find_certificate(header.height)?.clone(),
+                })
+            };
+            if let Some(last) = frame.headers.iter().rev().find_map(certify_header) {
+                return Ok(Some(last));
+            }
+        }
+        Ok(None)
     }
 
     pub fn read_headers(&self, frame_index: usize) -> Result<FrameHeaders> {

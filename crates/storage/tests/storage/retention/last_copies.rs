@@ -1,5 +1,8 @@
 //! A node states only the copies that it has checked, and discards none because of a read error.
 
+use std::sync::Arc;
+
+use attestlog_storage::{Completeness, copy_log};
 use attestlog_types::holdings::count_heights;
 use attestlog_types::record::Record;
 
@@ -214,6 +217,33 @@ fn backfill_of_an_empty_archive_passes_through_the_data_directory() {
         archive.get_final_height() > 300 && archive.get_final_height() == store.reader.get_pruned_height()
     );
     assert_holds_blocks(&archive, 1..=archive.get_final_height());
+}
+
+#[test]
+fn archive_of_downloaded_segments_ends_with_a_certificate() {
+    for is_backfill_complete in [false, true] {
+        let disk = create_pruning_disk(Some("/archive"));
+        wipe_data_directory(&disk);
+        let mut store = disk.open_store().unwrap();
+        store.writer.append(&[create_checkpoint(200)]).unwrap();
+        store.writer.sync().unwrap();
+        write_snapshot(&store, 200).unwrap();
+        for last_height in (if is_backfill_complete { 1 } else { 5 }..=10).rev().map(|index| 20 * index) {
+            let blocks = (last_height - 19..=last_height).map(|height| get_block(height).as_ref().into());
+            let certificates = [get_certificate(last_height - 7)];
+            store.maintenance.import_history(&Vec::from_iter(blocks), &certificates, None).unwrap();
+        }
+        run_maintenance(&store, 3_000).unwrap();
+        let first_held_height = store.reader.get_ranges().last().unwrap().first_height;
+        assert!(first_held_height > 150);
+        if is_backfill_complete {
+            assert!(disk.open_archive("/archive").unwrap().get_final_height() >= first_held_height);
+        }
+        let (source, destination) = ("/archive".as_ref(), "/copy".as_ref());
+        let (file_system, epochs) = (Arc::new(disk.file_system.clone()), store.reader.get_epochs());
+        let summary = copy_log(file_system, source, destination, &epochs, Completeness::AllowGaps).unwrap();
+        assert!(summary.final_height >= first_held_height, "{summary:?}");
+    }
 }
 
 #[test]
