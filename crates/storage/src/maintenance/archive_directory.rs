@@ -255,7 +255,10 @@ impl ArchiveDirectory {
     /// Copies the blocks that follow `height` up to the next certificate, unless the archive has them, and returns the
     /// height of that certificate. Nothing else would prove the last blocks of a downloaded segment.
     pub fn extend_to_certificate(&mut self, context: &Context, height: u64) -> Result<u64> {
-        // The log's own gaps and damage are reported elsewhere.
+        if self.segments.read_header(height)?.1.is_some() {
+            return Ok(height);
+        }
+        // The log may have lost `height` to an earlier step. Its own gaps and damage are reported elsewhere.
         let read_proof = |height| context.reader.read_finality_proof(height);
         let Ok(proof) = read_proof(height).or_else(|_| read_proof(height + 1)) else { return Ok(height) };
         let last_height = proof.get_certified_header().height;

@@ -10,7 +10,6 @@ use attestlog_types::holdings::subtract_ranges;
 use super::archive_directory::ArchiveDirectory;
 use super::{Context, compute_delay};
 use crate::catalog::{HeldRange, Segment};
-use crate::config::RetentionConfig;
 use crate::error::{Result, StorageError, format_heights};
 use crate::manifest::{Condition, Manifest};
 use crate::segment::SectionCursor;
@@ -19,6 +18,9 @@ use crate::snapshot::compute_window_start_us;
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The backfill of an archive's hole is retried during `max_age` divided by this, because a holder may return.
 const GRACE_DIVISOR: u32 = 10;
+/// A segment is archived this share of `max_age` before its first block expires. Nodes with the same `retention` may
+/// then prune that block, which would leave it in one data directory.
+const EARLY_ARCHIVING_DIVISOR: u32 = 10;
 /// Twice the files that one import writes.
 const MAX_DRAINED_SEGMENTS: usize = 8;
 
@@ -28,7 +30,10 @@ pub(super) struct Pruner {
     /// See [`super::Maintenance::delay_archiving`].
     pub min_final_height: u64,
     has_run: bool,
-    copy: Option<(Segment, SectionCursor)>,
+    /// Archives only what it can remove.
+    is_disk_full: bool,
+    /// With whether the segment stays in the log.
+    copy: Option<(Segment, bool, SectionCursor)>,
     /// Heights that the backfill could not get from any peer, with the log's time at the first failure.
     unavailable_heights: BTreeMap<u64, u64>,
 }
@@ -79,12 +84,14 @@ impl Pruner {
             context.write_manifest(Manifest { pruned_height, ..context.manifest.clone() })?;
             context.log.state.write().pruned_height = pruned_height;
         }
-        let (segment, cursor) = match self.copy.take() {
-            Some((segment, cursor)) => (segment, Some(cursor)),
-            None => match self.select_segment(context)? {
-                Some(segment) => (segment, None),
-                None => return Ok(SEARCH_INTERVAL),
-            },
+        let (segment, is_early, cursor) = if let Some((segment, is_early, cursor)) = self.copy.take() {
+            (segment, is_early, Some(cursor))
+        } else if let Some(segment) = self.select_segment(context)? {
+            (segment, false, None)
+        } else if let Some(segment) = self.select_early_segment(context)? {
+            (segment, true, None)
+        } else {
+            return Ok(SEARCH_INTERVAL);
         };
         if !context.log.state.read().catalog.contains(&segment) {
             return Ok(Duration::ZERO);
@@ -95,7 +102,7 @@ impl Pruner {
         if let Some(archive) = &mut self.archive {
             match context.log.try_segment(segment, || copy_section(context, archive, segment, cursor)) {
                 Ok(Some(Ok(Some((byte_count, cursor))))) => {
-                    self.copy = Some((segment, cursor));
+                    self.copy = Some((segment, is_early, cursor));
                     return Ok(compute_delay(byte_count, context.config.background_bytes_per_second));
                 }
                 Ok(Some(result)) => result.and_then(|_| archive.add_segment(context, segment.range))?,
@@ -104,6 +111,10 @@ impl Pruner {
             }
             let archived_height = find_archived_end(context, archive, segment.range.last_height);
             let certified_height = archive.extend_to_certificate(context, archived_height)?;
+            // The removal copies it again, which verifies both files.
+            if is_early {
+                return Ok(Duration::ZERO);
+            }
             if !is_above_hole {
                 pruned_height = archived_height;
                 archive.seal_up_to(certified_height)?;
@@ -116,6 +127,7 @@ impl Pruner {
 
     /// Ends at the first segment that cannot be removed.
     pub fn prune_all(&mut self, context: &mut Context) -> Result<()> {
+        self.is_disk_full = true;
         while self.run_step(context)?.is_zero() || self.copy.is_some() {}
         Ok(())
     }
@@ -138,17 +150,40 @@ impl Pruner {
         Ok(())
     }
 
+    fn is_suspended(&self, context: &Context) -> bool {
+        let is_delayed = self.archive.is_some() && context.reader.get_final_height() < self.min_final_height;
+        is_delayed || context.reader.get_fork_height().is_some()
+    }
+
+    /// Returns an unexpired segment that is due for the archive.
+    fn select_early_segment(&self, context: &Context) -> Result<Option<Segment>> {
+        let archive = self.archive.as_ref().filter(|_| !self.is_disk_full && !self.is_suspended(context));
+        let Some((archive, retention)) = archive.zip(context.config.retention.as_ref()) else {
+            return Ok(None);
+        };
+        let (max_age, runs) = (retention.max_age, archive.list_runs());
+        let [expiry_us, due_us] =
+            [max_age, max_age - max_age / EARLY_ARCHIVING_DIVISOR].map(|age| compute_cutoff_us(context, age));
+        let is_unarchived = |range: HeldRange| {
+            runs.iter()
+                .all(|run| run.first_height > range.first_height || run.last_height < range.last_height)
+        };
+        let mut due = list_unneeded_segments(context, |range| range.first_timestamp_us < due_us)?.into_iter();
+        Ok(due.find(|it| it.range.last_timestamp_us >= expiry_us && is_unarchived(it.range)))
+    }
+
     /// Returns the segment to remove next. The one above a hole stays, because the backfill verifies by its hash.
     fn select_segment(&mut self, context: &Context) -> Result<Option<Segment>> {
         let Some(retention) = &context.config.retention else { return Ok(None) };
-        let is_delayed = self.archive.is_some() && context.reader.get_final_height() < self.min_final_height;
-        if is_delayed || context.reader.get_fork_height().is_some() {
+        if self.is_suspended(context) {
             return Ok(None);
         }
         self.unavailable_heights.retain(|height, _| {
             *height > context.manifest.pruned_height && !context.log.state.read().holds_block(*height)
         });
-        let (expired, mut holes) = (list_expired_segments(context, retention)?, self.list_holes(context));
+        let expiry_us = compute_cutoff_us(context, retention.max_age);
+        let expired = list_unneeded_segments(context, |range| range.last_timestamp_us < expiry_us)?;
+        let mut holes = self.list_holes(context);
         holes.retain(|hole| expired.last().is_some_and(|segment| *hole.end() < segment.range.first_height));
         let cause = self.archive.as_ref().filter(|_| !holes.is_empty()).map(|archive| {
             let (path, heights) = (archive.directory.path.display(), format_heights(&holes));
@@ -179,16 +214,20 @@ impl Pruner {
     }
 }
 
-/// Returns the segments that have expired and that no snapshot needs, oldest first.
-fn list_expired_segments(context: &Context, retention: &RetentionConfig) -> Result<Vec<Segment>> {
+/// Returns the timestamp before which a block is older than `age`.
+fn compute_cutoff_us(context: &Context, age: Duration) -> u64 {
+    let age_us = u64::try_from(age.as_micros()).unwrap_or(u64::MAX);
+    context.reader.get_final_header().timestamp_us.saturating_sub(age_us)
+}
+
+/// Returns the oldest segments that satisfy `is_due` and that no snapshot needs, in ascending order.
+fn list_unneeded_segments(context: &Context, is_due: impl Fn(&HeldRange) -> bool) -> Result<Vec<Segment>> {
     let state = context.log.state.read();
-    let (tip, durable_height) = (state.chain.get_tip().header, state.durable_height);
-    let has_expired = |range: HeldRange| {
-        Duration::from_micros(tip.timestamp_us.saturating_sub(range.last_timestamp_us)) > retention.max_age
-            && range.last_height <= state.chain.get_sealed().header.height
-    };
+    let (sealed_height, durable_height) = (state.chain.get_sealed().header.height, state.durable_height);
     let pairs = state.catalog.get_segments().windows(2).map(|pair| (pair[0], pair[1]));
-    let pairs: Vec<_> = pairs.take_while(|(segment, _)| has_expired(segment.range)).collect();
+    let pairs: Vec<_> = pairs
+        .take_while(|(segment, _)| is_due(&segment.range) && segment.range.last_height <= sealed_height)
+        .collect();
     drop(state);
     if pairs.is_empty() {
         return Ok(Vec::new());

@@ -184,6 +184,20 @@ fn log_that_is_not_extended_or_has_a_fork_stays_out_of_the_archive() {
     }
 }
 
+/// Known limit: the node needs the space before it can hear of a restore, and may delete no block without its archive.
+#[test]
+#[should_panic(expected = "unconfirmed blocks are archived")]
+fn log_that_is_not_extended_stays_out_of_the_archive_on_a_full_disk() {
+    let disk = create_pruning_disk(Some("/archive"));
+    let store = disk.open_store().unwrap();
+    store.maintenance.delay_archiving();
+    write_snapshot(&store, 150).unwrap();
+    // A state sync does this when the disk is full.
+    store.maintenance.resume_archiving();
+    run_maintenance(&store, 2_000).unwrap();
+    assert!(list_archived_files(&disk).is_empty(), "unconfirmed blocks are archived");
+}
+
 #[test]
 fn archive_stays_stated_after_its_last_block_below_a_gap_is_pruned() {
     let disk = create_pruning_disk(Some("/archive"));
@@ -243,6 +257,21 @@ fn archive_of_downloaded_segments_ends_with_a_certificate() {
         let (file_system, epochs) = (Arc::new(disk.file_system.clone()), store.reader.get_epochs());
         let summary = copy_log(file_system, source, destination, &epochs, Completeness::AllowGaps).unwrap();
         assert!(summary.final_height >= first_held_height, "{summary:?}");
+    }
+}
+
+#[test]
+fn block_is_archived_before_a_node_with_the_same_retention_may_prune_it() {
+    let mut disk = create_pruning_disk(Some("/archive"));
+    disk.config.retention.as_mut().unwrap().max_age = Duration::from_micros(150 * BLOCK_INTERVAL_US);
+    let mut store = disk.open_store().unwrap();
+    write_snapshot(&store, 200).unwrap();
+    for height in 201..=280 {
+        grow_log(&mut store, height..=height).unwrap();
+        run_maintenance(&store, if height == 201 { 2_000 } else { 200 }).unwrap();
+        let archived_ranges = store.reader.read_holdings().archived_ranges;
+        assert!(archived_ranges[0].contains(&(height - 150)), "at {height}: {archived_ranges:?}");
+        assert!(store.reader.read_block(height - 150).is_ok());
     }
 }
 
