@@ -32,6 +32,16 @@ fn create_cluster(height: u64, phase: Phase) -> Workspace {
 }
 
 fn write_log(workspace: &Workspace, name: &str, height: u64, phase: Phase, block_interval_us: u64) {
+    write_log_in_view(workspace, name, (1, height), phase, block_interval_us);
+}
+
+fn write_log_in_view(
+    workspace: &Workspace,
+    name: &str,
+    (view, height): (u64, u64),
+    phase: Phase,
+    block_interval_us: u64,
+) {
     let directory = workspace.open_directory("cluster");
     let (genesis, path) = (directory.load_genesis().unwrap(), directory.get_data_directory(name).unwrap());
     let mut store =
@@ -43,7 +53,7 @@ fn write_log(workspace: &Workspace, name: &str, height: u64, phase: Phase, block
         store.writer.append(&[Record::Block(block.into())]).unwrap();
     }
     let (committee, vote) =
-        (genesis.get_first_committee(), Vote { phase, view: 1, height, block_hash: header.compute_hash() });
+        (genesis.get_first_committee(), Vote { phase, view, height, block_hash: header.compute_hash() });
     let sign_vote = |node| {
         (node, vote.sign(committee, &directory.load_node_key(&committee.get_node(node).name).unwrap()))
     };
@@ -102,6 +112,13 @@ fn replaced_log_that_is_longer_does_not_replace_the_current_one() {
     write_log(&workspace, "sequencer-0", 2, Phase::Commit, 100);
     workspace.expect_error(RECOVER, "stop verifier-1 and add it to --without");
     assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 2 "));
+}
+
+#[test]
+fn replaced_log_of_a_later_view_does_not_replace_the_current_one() {
+    let workspace = create_cluster(9, Phase::Commit);
+    write_log_in_view(&workspace, "sequencer-0", (4, 2), Phase::Commit, 2);
+    workspace.expect_error(RECOVER, "stop sequencer-0 and add it to --without");
 }
 
 #[test]

@@ -44,6 +44,17 @@ struct NodeReport {
     head: Header,
 }
 
+impl NodeReport {
+    /// Returns the view of the finality certificate of `head`, if the node has sent that.
+    fn find_head_view(&self) -> Option<u64> {
+        let votes = self.certificates.iter().map(|certificate| certificate.vote);
+        votes
+            .filter(|vote| vote.phase == Phase::Commit && vote.height == self.head.height)
+            .map(|vote| vote.view)
+            .min()
+    }
+}
+
 pub struct Survey<'a> {
     sources: &'a Sources,
     peers: PeerClient,
@@ -263,14 +274,20 @@ impl<'a> Survey<'a> {
     }
 
     /// Fails if an earlier recovery has replaced the log of a consulted node, whose certificates may outrank the current
-    /// ones. Within one log, heights and timestamps rise together.
+    /// ones. Within one log, heights, timestamps and the views of their certificates rise together.
     pub fn check_single_log(&self) -> Result<()> {
         let suppliers = self.reports.iter().filter(|(name, _)| self.is_block_supplier(name));
-        let mut heads: Vec<_> = suppliers.map(|(name, report)| (name, report.head)).collect();
-        heads.sort_by_key(|(_, head)| head.timestamp_us);
-        for ((older_name, older), (newer_name, newer)) in heads.iter().zip(&heads[1..]) {
+        let mut heads: Vec<_> =
+            suppliers.map(|(name, report)| (name, report.head, report.find_head_view())).collect();
+        heads.sort_by_key(|(_, head, _)| head.timestamp_us);
+        let pairs = heads
+            .iter()
+            .enumerate()
+            .flat_map(|(index, older)| heads[index + 1..].iter().map(move |newer| (older, newer)));
+        for ((older_name, older, older_view), (newer_name, newer, newer_view)) in pairs {
+            let has_later_view = older_view.zip(*newer_view).is_some_and(|(older, newer)| older > newer);
             ensure!(
-                older == newer || older.height < newer.height,
+                older == newer || (older.height < newer.height && !has_later_view),
                 "{older_name} and {newer_name} hold different logs: block {} of {older_name} is older than block {} of \
                  {newer_name}. To continue the newer log, stop {older_name} and add it to --without",
                 older.height,
