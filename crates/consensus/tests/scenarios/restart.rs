@@ -203,6 +203,25 @@ fn observer_that_returns_before_the_recovered_cluster_resumes_keeps_its_blocks()
     cluster.wait_until_healthy(5 * SECOND);
 }
 
+/// Known limit: a certificate holds nothing that tells two logs apart, and a liar can announce any final header.
+#[test]
+#[should_panic(expected = "the liar has stopped the log")]
+fn liar_with_a_certificate_of_a_replaced_log_does_not_stop_the_recovered_cluster() {
+    let (mut cluster, last_view) = restore_all_but_observer(100 * MS);
+    let lock = cluster.get_process(OBSERVER).core.get_highest_finality().cloned();
+    (0..3).for_each(|verifier| recover_verifier(&mut cluster, verifier, last_view, lock.as_ref()));
+    cluster.wait_until_healthy(5 * SECOND);
+    let (view, height) = (cluster.get_view() + 100, cluster.get_height() + 10_000);
+    let vote =
+        Vote { phase: Phase::Attest, view, height, block_hash: cluster.genesis.get_header().compute_hash() };
+    let message = Message::Certificate(cluster.keys.sign_certificate(vote, 0..4));
+    (0..4).for_each(|node| cluster.apply_input(node, Input::Message { from: 4, message: message.clone() }));
+    cluster.run_for(SECOND);
+    let height = cluster.get_height();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_height() > height, "the liar has stopped the log");
+}
+
 #[test]
 fn observer_far_ahead_of_a_recovered_cluster_reports_the_fork() {
     let (mut cluster, last_view) = restore_all_but_observer(30 * SECOND);
