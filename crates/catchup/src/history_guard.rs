@@ -114,8 +114,8 @@ impl HistoryGuard {
             return;
         }
         let replaced_times_us = replica.chain.get_reader().list_replaced_times();
-        let timestamp_us = self.poll.review_statement(peer, &replaced_times_us);
-        replica.peer_timestamps_us.lock().extend(timestamp_us.map(|it| (peer, it)));
+        let stated = self.poll.review_statement(peer, &replaced_times_us);
+        replica.stated_logs.lock().extend(stated.map(|it| (peer, (it.final_timestamp_us, it.log_start))));
         if self.is_waiting() {
             self.next_assessment_us = 0;
         }

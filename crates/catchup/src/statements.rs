@@ -79,17 +79,17 @@ impl StatementPoll {
     }
 
     /// Withdraws the copies in the statement of `peer` if its final block is in one of `replaced_times_us`, as that
-    /// node will once it learns of its fork. Returns the timestamp of that block.
+    /// node will once it learns of its fork. Returns the statement.
     pub fn review_statement(
         &mut self,
         peer: NodeIndex,
         replaced_times_us: &[RangeInclusive<u64>],
-    ) -> Option<u64> {
+    ) -> Option<&Holdings> {
         let (stated, _) = self.statements.get_mut(&peer)?;
         if replaced_times_us.iter().any(|it| it.contains(&stated.final_timestamp_us)) {
             stated.withdraw_copies();
         }
-        Some(stated.final_timestamp_us)
+        Some(stated)
     }
 
     pub fn expire_statements(&mut self, now_us: u64) {

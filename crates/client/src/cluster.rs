@@ -12,6 +12,7 @@ use attestlog_network::{
     ClientConnection, ConnectError, EpochStore, FrameReader, FrameSender, connect_client,
 };
 use attestlog_types::epoch::{EpochChain, Member};
+use attestlog_types::holdings::LogStart;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, Scopes, ServerMessage};
 use attestlog_types::{
     Currency, CurrencySource, FinalityProof, Genesis, Header, NodeIndex, PublicKey, VerifyError,
@@ -42,7 +43,7 @@ pub(crate) struct Cluster {
     /// What each node granted to `token` in its last handshake.
     pub token_scopes: RwLock<HashMap<NodeIndex, Scopes>>,
     /// The oldest block that each node has last stated, unless its log begins at height 1.
-    pub oldest_headers: parking_lot::Mutex<HashMap<NodeIndex, Header>>,
+    pub oldest_headers: parking_lot::Mutex<HashMap<NodeIndex, LogStart>>,
     verifier: FinalityVerifier,
     /// The floor height that the caller has restored. Verified proofs raise the floor height above it.
     floor_height: AtomicU64,

@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use attestlog_types::holdings::{
-    Holdings, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, has_overlap, subtract_ranges,
+    Holdings, LogStart, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, has_overlap,
+    subtract_ranges,
 };
 use attestlog_types::record::DiskCondition;
 use attestlog_types::{Certificate, Hash, Header};
@@ -120,7 +121,16 @@ impl LogReader {
             unreadable_ranges: Vec::new(),
             awaited_ranges: limit_ranges(awaited_ranges),
             replaced_times_us: state.replaced_times.0.clone(),
+            log_start: None,
+            peer_log_starts: Vec::new(),
         };
+        let first_range =
+            ranges.first().filter(|range| Some(range.first_height) == holdings.find_start_height());
+        holdings.log_start = first_range.map(|range| LogStart {
+            height: range.first_height,
+            first_position: range.first_position,
+            timestamp_us: range.first_timestamp_us,
+        });
         let policy = &state.policy;
         let file_ranges = [&damaged_ranges, &policy.quarantined_ranges, &policy.listed_archive_ranges];
         let settled = [&holdings.held_ranges, &holdings.archived_ranges, &policy.accepted_losses];

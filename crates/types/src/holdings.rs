@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::NodeIndex;
+
 /// The most ranges in each list of [`Holdings`].
 pub const MAX_HOLDING_RANGES: usize = 256;
 /// A binary whose latest protocol version is lower knows only [`BasicHoldings`].
@@ -38,6 +40,18 @@ pub struct Holdings {
     pub awaited_ranges: Vec<RangeInclusive<u64>>,
     /// The timestamps, in microseconds, of the blocks that an `attestlog recover` may have replaced.
     pub replaced_times_us: Vec<RangeInclusive<u64>>,
+    /// The block of [`Self::find_start_height`].
+    pub log_start: Option<LogStart>,
+    /// The `log_start` that each peer has last stated, for a client that cannot reach that peer. Peers get none.
+    pub peer_log_starts: Vec<(NodeIndex, LogStart)>,
+}
+
+/// The oldest block of a node that will not get an older one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogStart {
+    pub height: u64,
+    pub first_position: u64,
+    pub timestamp_us: u64,
 }
 
 /// Encodes only the fields up to `expired_height`, as releases up to 0.2.0 do.
@@ -85,10 +99,16 @@ impl Holdings {
         self.lifetime_ms.or(is_permanent.then_some(PERMANENT_LIFETIME_MS))
     }
 
+    /// Returns the oldest held height, unless that is 1 or the node expects older blocks.
+    pub fn find_start_height(&self) -> Option<u64> {
+        let height = self.held_ranges.first().map(|range| *range.start()).filter(|height| *height > 1)?;
+        self.awaited_ranges.first().is_none_or(|range| *range.start() >= height).then_some(height)
+    }
+
     /// Makes a node whose log has forked claim nothing.
     pub fn withdraw_copies(&mut self) {
         (self.held_ranges, self.archived_ranges) = Default::default();
-        (self.unconfirmed_ranges, self.replaced_times_us) = Default::default();
+        (self.unconfirmed_ranges, self.replaced_times_us, self.log_start) = Default::default();
     }
 
     /// Returns whether the node's log or archive holds any of `heights`.

@@ -97,8 +97,8 @@ impl Driver {
         let (replica, log) = (&self.replica, self.peer_logs.entry(peer).or_default());
         if !log.is_current {
             let announced_us = log.announced_head.as_ref().map(|it| it.header.timestamp_us);
-            let peer_us =
-                replica.peer_timestamps_us.lock().get(&peer).copied().max(announced_us).unwrap_or(0);
+            let stated_us = replica.stated_logs.lock().get(&peer).map(|(timestamp_us, _)| *timestamp_us);
+            let peer_us = stated_us.max(announced_us).unwrap_or(0);
             let own_us = replica.chain.get_head().timestamp_us;
             let replaced_times_us = replica.chain.get_reader().list_replaced_times();
             log.is_current = !replaced_times_us.iter().any(|it| (peer_us..own_us).contains(it.end()));
@@ -120,7 +120,7 @@ impl Driver {
         proof: &FinalityProof,
     ) -> Option<Input> {
         // The peer may have returned with another disk.
-        self.replica.peer_timestamps_us.lock().remove(&peer);
+        self.replica.stated_logs.lock().remove(&peer);
         let log = self.peer_logs.entry(peer).or_default();
         (log.announced_head, log.is_current) = (Some(proof.clone()), false);
         if !log.admit_comparison(host.read_clocks().monotonic_us) {
