@@ -6,6 +6,7 @@ import re
 import shutil
 import uuid
 
+import pytest
 from harness.cluster import wait_until
 
 NODE = "verifier-0"
@@ -107,3 +108,17 @@ def test_changed_or_removed_segment(start_local_cluster):
     assert "height 1: the block is missing" in cluster.run_failing_command("audit", "--node", NODE)
     error = cluster.run_failing_command("audit", "--archive", segment_directory.parent)
     assert "invalid at height 1: the block is missing" in error
+
+
+@pytest.mark.xfail(raises=json.JSONDecodeError, reason="known issue: a node records no heights that it once held")
+def test_removed_segment_of_a_node_is_reported_as_invalid(start_local_cluster):
+    cluster = start_local_cluster("--accounts=100")
+    segment_directory = cluster.get_data_directory(NODE) / "segments"
+    # Each start seals the blocks that it finds.
+    for segment_count in (1, 2):
+        cluster.run_command("cluster", "down")
+        cluster.run_command("cluster", "up")
+        wait_until(lambda count=segment_count: len(list(segment_directory.glob("*.segment"))) >= count, "sealing")
+    cluster.run_command("cluster", "down")
+    min(segment_directory.glob("*.segment")).unlink()
+    assert json.loads(cluster.try_command("audit", "--node", NODE, "--json").stdout)["failed_height"] == 1
