@@ -7,6 +7,7 @@ import shutil
 import uuid
 
 import pytest
+
 from harness.cluster import wait_until
 
 NODE = "verifier-0"
