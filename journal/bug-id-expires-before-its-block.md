@@ -12,6 +12,9 @@ remembering of ids, and sequencers do not count such ids as new. Clients stop wa
 
 **Cost.** A ledger rule. A package of 0.2.0 sees such a group as `pending` until its other ids have expired too.
 
+**Regressions,** which the fix's tester found. The client restored a caller's expired id when its replacement had stayed unused, so ids that expired one after another alternated until
+the timeout. And it kept waiting for a new id beside an expired one that had an outcome. Both have tests in `keys.rs`.
+
 **Rejected.** No margin in the client closes the interval, since an envelope cannot be withdrawn. Refusing the whole envelope would keep the other groups of a signed one from paying.
 
 **Test.** `tests/cases/clients/id_expires_before_its_block.py`, `crates/ledger/tests/ledger/key_renewal.rs`, `id_whose_neighbor_expires_on_the_way_pays` in `crates/client/tests/mock_cluster/keys.rs`.

@@ -11,6 +11,9 @@ refuses it. The refusal flags the affected groups, so that the submitter signs t
 
 **Cost.** A new refusal on the client port. Such a request waits for up to 10 s. A lying sequencer can still include it, and the rejection is then true.
 
+**Corrections,** after the fix's tester. Keyed groups were exempt, so their ids looked up as `rejected` although the request paid later. And an envelope with a resent
+operation was never split, so other tokens' payments waited in it.
+
 **Rejected.** A fresh read before each payment adds a quorum round, and misses those in flight. A ledger result that leaves the id unused needs a new result code, which
 released packages cannot decode, and would let anybody replay the envelope into every block.
 

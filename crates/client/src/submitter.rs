@@ -34,7 +34,7 @@ use crate::{Outcome, ReadError, Reader, SubmitError};
 pub use connection::REMOVAL_GRACE;
 pub use engine::{Engine, Now};
 pub use event::{Event, EventDecoder};
-pub(crate) use groups::{reconcile_group, reconcile_ids};
+pub(crate) use groups::{is_attempt_expired, reconcile_group, reconcile_ids};
 pub use recovery::{LookupReport, LookupRequest};
 use signers::SignerCache;
 use submission::{Content, Submission, split_groups};

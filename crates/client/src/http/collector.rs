@@ -12,8 +12,7 @@ use super::lookup::LookupItem;
 use super::server::Server;
 use super::verifier::is_blocking_set;
 use super::{ProofVerifier, Shared};
-use crate::submitter::keyed::request::is_attempt_expired;
-use crate::submitter::{reconcile_group, reconcile_ids};
+use crate::submitter::{is_attempt_expired, reconcile_group, reconcile_ids};
 use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_unix_time_us};
 
 /// An outcome with the proofs that a third party can check.
@@ -198,6 +197,8 @@ impl<'a> Collector<'a> {
     }
 
     fn update_members(&mut self, mut update: impl FnMut(&mut Member)) {
+        let genesis = self.shared.trust.verifier.get_genesis();
+        let first_time_ms = *genesis.get_admitted_id_times(self.shared.clock.get_time_us()).start();
         self.open_groups.retain(|group| {
             let (members, outcomes) = (&mut self.members[group.clone()], &mut self.outcomes[group.clone()]);
             for (member, outcome) in members.iter_mut().zip(&mut *outcomes) {
@@ -205,18 +206,15 @@ impl<'a> Collector<'a> {
                 *outcome = member.get_outcome(&self.shared.trust.verifier);
             }
             if self.is_submission || members.len() > 1 {
-                let group = members.iter().filter_map(|member| member.item.get_operation().copied());
-                reconcile_partial_group(&Vec::from_iter(group), outcomes, self.is_submission);
-            }
-            if let Some(first) = members[0].item.get_operation()
-                && self.is_submission
-                && is_attempt_expired(first, outcomes.iter())
-            {
-                let (genesis, now_us) =
-                    (self.shared.trust.verifier.get_genesis(), self.shared.clock.get_time_us());
-                for (member, outcome) in members.iter().zip(&mut *outcomes) {
-                    if is_open(outcome) && now_us <= *genesis.get_id_window_us(&member.item.get_id()).end() {
-                        *outcome = Outcome::Pending(PendingCause::ExpiredNeighbor);
+                let group =
+                    Vec::from_iter(members.iter().filter_map(|member| member.item.get_operation().copied()));
+                reconcile_partial_group(&group, outcomes, self.is_submission);
+                if self.is_submission && is_attempt_expired(&group, outcomes.iter().map(Some), first_time_ms)
+                {
+                    for (member, outcome) in group.iter().zip(&mut *outcomes) {
+                        if is_open(outcome) && first_time_ms <= member.id.get_time_ms() {
+                            *outcome = Outcome::Pending(PendingCause::ExpiredNeighbor);
+                        }
                     }
                 }
             }

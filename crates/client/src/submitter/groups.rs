@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 
 use attestlog_types::Operation;
+use attestlog_types::key_lookup::is_keyed_attempt;
 
-use super::keyed::request::{is_attempt_expired, is_decided_by_key};
+use super::keyed::request::is_decided_by_key;
 use crate::{Outcome, Receipt};
 
 /// Holds the outcomes of each linked group until every member has one.
@@ -47,10 +48,11 @@ impl GroupCollector {
     }
 
     /// Returns whether the group that holds `index` is open, and [`is_attempt_expired`].
-    pub fn has_expired_neighbor(&self, operations: &[Operation], index: usize) -> bool {
-        self.groups.range(..=index).next_back().is_some_and(|(&start, group)| {
-            index < start + group.outcomes.len()
-                && is_attempt_expired(&operations[start], group.outcomes.iter().flatten())
+    pub fn has_expired_neighbor(&self, operations: &[Operation], index: usize, first_time_ms: u64) -> bool {
+        self.groups.range(..=index).next_back().is_some_and(|(&start, OpenGroup { outcomes, .. })| {
+            let group = &operations[start..start + outcomes.len()];
+            index < start + group.len()
+                && is_attempt_expired(group, outcomes.iter().map(Option::as_ref), first_time_ms)
         })
     }
 
@@ -68,6 +70,29 @@ impl GroupCollector {
             .insert(start, OpenGroup { outcomes: vec![None; member_count], missing_count: member_count });
         start
     }
+}
+
+/// Returns whether `group` has a key, and a decided id that no block admits any more. The ledger then gives its other
+/// ids no outcome, so it is of no use to wait for those. Ids before `first_time_ms` are past their window.
+pub(crate) fn is_attempt_expired<'a>(
+    group: &[Operation],
+    outcomes: impl Iterator<Item = Option<&'a Outcome>>,
+    first_time_ms: u64,
+) -> bool {
+    if !is_keyed_attempt(&group[0]) {
+        return false;
+    }
+    let (mut has_expired_id, mut is_committed, mut has_other_members) = (false, false, false);
+    for (index, outcome) in outcomes.enumerate().filter_map(|(index, outcome)| Some((index, outcome?))) {
+        if let Some(receipt) = outcome.get_receipt() {
+            has_expired_id |= group[index].id.get_time_ms() < first_time_ms;
+            has_other_members |= outcome.is_conflict() || has_other_neighbor(group, index, receipt);
+        }
+        has_expired_id |= matches!(outcome, Outcome::Expired | Outcome::Unknown(_));
+        is_committed |= matches!(outcome, Outcome::Committed(_));
+    }
+    // If the whole group may have committed, the other receipts are only late.
+    has_expired_id && (has_other_members || !is_committed)
 }
 
 /// Reconciles the outcomes of a submission, unless its key gives the answer.

@@ -281,8 +281,9 @@ impl Recovery {
                 }
             });
         }
+        let first_time_ms = *self.genesis.get_admitted_id_times(now.wall_us).start();
         for (submission_id, index) in unused_members {
-            submissions.update(submission_id, |submission| submission.handle_unused_id(index));
+            submissions.update(submission_id, |submission| submission.handle_unused_id(index, first_time_ms));
         }
         let mut resolved_envelopes = Vec::new();
         for mut lookup in request.lookups {

@@ -102,9 +102,10 @@ impl Submission {
         self.groups.add_outcome(self.content.get_operations(), index, outcome, &mut self.on_outcome);
     }
 
-    /// Takes a lookup's finding that the id at `index` has no outcome yet.
-    pub fn handle_unused_id(&mut self, index: usize) {
-        if self.groups.has_expired_neighbor(self.content.get_operations(), index) {
+    /// Takes a lookup's finding that the id at `index` has no outcome yet. Ids before `first_time_ms` are past
+    /// their window.
+    pub fn handle_unused_id(&mut self, index: usize, first_time_ms: u64) {
+        if self.groups.has_expired_neighbor(self.content.get_operations(), index, first_time_ms) {
             self.resolve_operation(index, Outcome::Pending(PendingCause::ExpiredNeighbor));
         }
     }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_client::{Outcome, PendingCause, SubmitterConfig, generate_id};
+use attestlog_client::{Outcome, PendingCause, SubmitterConfig, generate_id, get_unix_time_us};
 use attestlog_types::wire::{Answer, Query, QueryError};
 use attestlog_types::{Action, KeyHash, Operation, ResultCode, TransferId};
 use parking_lot::Mutex;
@@ -309,4 +309,45 @@ async fn id_whose_neighbor_expires_on_the_way_pays() {
     let outcomes = cluster.start_submitter().await.submit(group.clone()).await.unwrap();
     assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
     assert_eq!([cluster.count_commits(group[1].id), count_payments(&cluster)], [1, 2]);
+}
+
+#[tokio::test]
+async fn group_whose_ids_expire_one_after_another_pays() {
+    let cluster = MockCluster::start();
+    cluster.lock_chain().end_epoch(|config| config.protocol_version = 3);
+    let group = vec![add_key(link(create_dated_transfer(-59_000))), create_dated_transfer(-58_000)];
+    let mut times_us = Vec::from_iter(group.iter().rev().map(|it| (it.id.get_time_ms() + 60_001) * 1000));
+    let get_time_us = Arc::new(Mutex::new(move || times_us.pop().unwrap_or_else(get_unix_time_us)));
+    for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+        let get_time_us = get_time_us.clone();
+        cluster.set_submit_handler(sequencer, move |chain, request_id, envelope| {
+            chain.append_block_at(get_time_us.lock()(), &[envelope]);
+            chain.create_receipt_messages(request_id)
+        });
+    }
+    let outcomes = cluster.start_submitter().await.submit(group).await.unwrap();
+    assert_eq!((describe_outcomes(&outcomes), count_payments(&cluster)), (vec!["committed"; 2], 2));
+}
+
+#[tokio::test]
+async fn retry_whose_logged_id_expires_beside_a_new_one_gets_the_first_outcomes() {
+    for (amount, expected) in [(5, ["committed"; 2]), (u64::MAX, ["insufficient_funds", "linked_failed"])] {
+        let cluster = MockCluster::start();
+        cluster.lock_chain().end_epoch(|config| config.protocol_version = 3);
+        let first = add_key(link(Operation { amount, ..create_dated_transfer(-58_000) }));
+        let envelope = cluster.keys.sign_envelope(vec![first, create_transfer(1)]);
+        cluster.lock_chain().append_block_at(0, &[envelope]);
+        let late_time_us = (first.id.get_time_ms() + 60_001) * 1000;
+        for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
+            cluster.set_submit_handler(sequencer, move |chain, request_id, envelope| {
+                chain.append_block_at(late_time_us, &[envelope]);
+                chain.create_receipt_messages(request_id)
+            });
+        }
+        let retry = vec![first, create_transfer(1)];
+        assert_eq!(
+            describe_outcomes(&cluster.start_submitter().await.submit(retry).await.unwrap()),
+            expected
+        );
+    }
 }

@@ -97,8 +97,11 @@ impl SharedState {
         let reader = self.submitter.get_reader().with_min_height(0);
         timeout_at(deadline, restore_member_receipts(&reader, operations, &mut outcomes)).await.ok();
         let (mut reply, mut absent_ids) = (RelayedAnswer::default(), Vec::new());
+        let first_time_ms = *reader.get_genesis().get_admitted_id_times(reader.get_time_us()).start();
         for (operation, outcome) in operations.iter().zip(&outcomes) {
             match outcome {
+                // No verifier states the absence of an id that can still enter the log.
+                Outcome::GroupConflict(None) if operation.id.get_time_ms() >= first_time_ms => {}
                 Outcome::Expired | Outcome::GroupConflict(None) => absent_ids.push(operation.id),
                 Outcome::Unknown(UnknownReason::BeforeGenesis) => absent_ids.push(operation.id),
                 Outcome::Unknown(UnknownReason::HistoryPruned) => reply.answer.pruned.push(operation.id),

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::mem;
 
 use attestlog_types::epoch::EpochLimits;
-use attestlog_types::key_lookup::{KeyLookup, is_keyed_attempt};
+use attestlog_types::key_lookup::KeyLookup;
 use attestlog_types::{Action, Effect, Genesis, Operation, ResultCode, TransferId};
 
 use super::decision::{Decision, IdState, KeyState, select_decision};
@@ -40,6 +40,8 @@ pub(crate) struct KeyedRequest<'a> {
     ids: IdState,
     /// Whether the ids that were current at the start have been submitted.
     has_sent_current_ids: bool,
+    /// Those of the last attempt.
+    sent_ids: Vec<TransferId>,
     /// The ids that the last attempt left unused, because another of its ids had expired.
     unused_ids: HashSet<TransferId>,
     /// The cause of the last rejection that may have left the key unbound.
@@ -64,6 +66,7 @@ impl<'a> KeyedRequest<'a> {
             start_time_us: now_us,
             ids: IdState::Current,
             has_sent_current_ids: false,
+            sent_ids: Vec::new(),
             unused_ids: HashSet::new(),
             refusal: None,
             logged_time_us: None,
@@ -81,9 +84,9 @@ impl<'a> KeyedRequest<'a> {
         }
         let key = find_first_position(outcomes).map_or(KeyState::Unread, KeyState::Bound);
         let is_undecided = |outcome: &&Outcome| matches!(outcome, Outcome::Pending(cause) if !matches!(cause, PendingCause::FutureId | PendingCause::ExpiredNeighbor));
-        let members = self.group.iter().zip(outcomes);
+        let members = self.sent_ids.iter().zip(outcomes);
         let unused = members.filter(|(_, it)| matches!(it, Outcome::Pending(PendingCause::ExpiredNeighbor)));
-        self.unused_ids = unused.map(|(member, _)| member.id).collect();
+        self.unused_ids = unused.map(|(id, _)| *id).collect();
         let has_foreign_id = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Conflict(_)));
         let own_receipts = iter_own_receipts(outcomes).filter(|_| !has_foreign_id);
         self.logged_time_us = own_receipts.map(|it| it.get_header().timestamp_us).min();
@@ -153,10 +156,13 @@ impl<'a> KeyedRequest<'a> {
         match select_decision(ids, key) {
             Decision::Submit => {
                 self.has_sent_current_ids = true;
-                Step::Attempt(self.group.to_vec())
+                self.start_attempt(self.group.to_vec())
             }
-            Decision::LookUpStaleIds => Step::Attempt(self.create_stale_group()),
-            Decision::ReplaceIds => Step::Attempt(self.replace_ids(now_ms.min(times.last_id_ms) as u64)),
+            Decision::LookUpStaleIds => self.start_attempt(self.create_stale_group()),
+            Decision::ReplaceIds => {
+                let attempt = self.replace_ids(now_ms.min(times.last_id_ms) as u64);
+                self.start_attempt(attempt)
+            }
             Decision::LookUpKey => Step::LookUpKey(self.create_lookup(now_us)),
             Decision::ReadFirstAttempt(position) => Step::ReadFirstAttempt(position),
             Decision::ReportConflict => Step::Accept,
@@ -167,6 +173,11 @@ impl<'a> KeyedRequest<'a> {
                 _ => PendingCause::UnusableIds,
             })),
         }
+    }
+
+    fn start_attempt(&mut self, attempt: Vec<Operation>) -> Step {
+        self.sent_ids = attempt.iter().map(|member| member.id).collect();
+        Step::Attempt(attempt)
     }
 
     fn get_start_timing(&self, member: &Operation) -> Timing {
@@ -264,16 +275,6 @@ impl ReplacementTimes {
         let last_id_ms = times_ms().min().expect("a group has a member") + max_offset_ms;
         Self { first_id_ms, last_id_ms, last_block_ms: last_id_ms + i64::from(genesis.id_window_after_ms) }
     }
-}
-
-/// Returns whether the group that begins with `first` has a key, and an id that no block admits any more. The ledger
-/// then gives its other ids no outcome, so it is of no use to wait for those.
-pub(crate) fn is_attempt_expired<'a>(
-    first: &Operation,
-    mut outcomes: impl Iterator<Item = &'a Outcome>,
-) -> bool {
-    is_keyed_attempt(first)
-        && outcomes.any(|outcome| matches!(outcome, Outcome::Expired | Outcome::Unknown(_)))
 }
 
 /// Returns whether the outcomes of an attempt hold for its key.
