@@ -1,6 +1,6 @@
 # A short overload stops the log on a slow network
 
-**Partly fixed.** **Found by** the simulator (K45), and on real processes by the independent test under stress at cf09303.
+**Found by** the simulator (K45), and on real processes by the independent test under stress at cf09303.
 
 **How it showed.** On links of 20 Mbit/s, no payment committed 15 s after an overload of 3 s.
 
@@ -15,10 +15,9 @@
 
 In the simulator, the burst of 180,000 transfers was not final after 20 s with the backoffs and the pacing alone. The shorter pipeline made that 18 s, and counting the proposal 14 s.
 
-**What remains.** On real processes the log now advances throughout, and one probe finalized the whole burst in 18 s. The case allows about 20 s, and in two runs on a busy machine 8 and 31 of 49 later payments
-were still late. The sequencers sent about 210 MB for 8 MB of transfers. Not separated: direct broadcast of small blocks, repairs of shards that are timed at 40 MB/s, and streams that each new leader gets again.
+On real processes, later payments were still late in two runs on a busy machine, and the sequencers sent about 210 MB for 8 MB of transfers. The case passed after three more fixes, which were not measured separately:
+[reports paced for each verifier](bug-reports-fill-links.md), [announced replies](bug-several-peers-send-one-block.md), and [fewer copies of a late block](bug-large-block-outlasts-view.md).
 
-An independent test of this fix found that one request of 8,192 transfers stops seven verifiers for a minute on sequencer links of 6 Mbit/s. Its block takes over 2 s to leave, and no view
-lasts longer, so each leader sends it again. `tests/cases/stress/one_large_request_stops_slow_links.py` is expected to fail.
+**What remains.** A burst still costs more than its bytes: a client's copies pass through every stream, and blocks under 2 MB of egress go directly to every node.
 
-**Tests.** `log_resumes_after_a_burst_on_a_slow_network`. `tests/cases/stress/k45_repeated_block_replies_stop_slow_network.py` is still expected to fail.
+**Tests.** `log_resumes_after_a_burst_on_a_slow_network`, and the case `stress/k45_repeated_block_replies_stop_slow_network`.

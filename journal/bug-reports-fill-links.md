@@ -6,15 +6,21 @@
 
 **Cause.** A report is a whole envelope for each verifier, repeated at a fixed 40 MB/s. Blocks queued behind reports, so the envelope stayed overdue.
 
-**Fix.** Verifiers acknowledge a large report with `Pong`, which a sequencer of 0.2.0 ignores. The next report waits for eight times the transit to a majority of the stake, and
-at most for the time at 250 kB/s. Fast links and small envelopes keep their timing.
+**Fix.** Verifiers acknowledge a large report with `Pong`, which a sequencer of 0.2.0 ignores. Each verifier gets its next report after that, and after seven times the shorter of its last two transit times.
+While the reports to a blocking set are late, a leader keeps two unlocked blocks, and proposes inherited large blocks by hash.
 
 **Rejected.** Repeats by hash leave a full copy of each newly oldest envelope, which is ten times the traffic of its block. A lower fixed rate would end the
 starvation of a sequencer between two large reports, and so break the 5 s bound on fast links too.
 
-**Cost.** While most verifiers run 0.2.0, large reports leave at 250 kB/s.
+**The first fix** spaced all reports by one transit to a majority of the stake. Independent tests found three faults in it:
 
-**What remains.** An independent test of this fix let 45% of the stake receive at 10 Mbit/s, and a burst stopped the log for over 100 s. The fast majority acknowledges at once, so reports
-to the verifiers that the quorum needs are not paced. Pacing each verifier by itself has not been tried. `tests/cases/stress/burst_stops_log_with_slow_minority.py` is expected to fail.
+| Fault | Now |
+| --- | --- |
+| With 45% of the stake receiving at 10 Mbit/s, a burst stopped the log for over 100 s, because the fast majority acknowledged at once. | Each verifier has its own pace. |
+| A pause of 2 s during a large report silenced the origin for 16 s, and payments took 7 s. | It takes two late acknowledgements in a row, and small reports never wait. |
+| Verifiers of 0.2.0 never acknowledge, with the same effect. | Before protocol version 3, a verifier is paced only after its first acknowledgement. |
 
-**Tests.** `reports_to_many_verifiers_do_not_fill_the_links_of_the_sequencers` and `tests/cases/stress/reports_saturate_sequencer_links.py`.
+**Cost.** Before version 3, the reports until then can still fill a slow link.
+
+**Tests.** `reports_to_many_verifiers_do_not_fill_the_links_of_the_sequencers`, `burst_commits_although_verifiers_that_the_quorum_needs_receive_slowly`, the unit test in `overdue/pacing.rs`, and the cases
+`stress/reports_saturate_sequencer_links`, `stress/burst_stops_log_with_slow_minority` and `stress/paused_report_silences_origin`.

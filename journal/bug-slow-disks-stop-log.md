@@ -2,14 +2,21 @@
 
 **Found by** the independent test of the core at cf09303, as a lead: with syncs of 1 s on every verifier, no block became final for 19 s.
 
-**Cause.** A block needs two syncs within one view, and the backoff of the progress timeout ends at 2 s.
+**Cause.** A block needs two syncs within one view, and the backoff of the progress timeout ends at 2 s. Verifiers with fast disks also end the view of the slow ones, if they hold a third of the stake.
 
-**Fix.** In a view with a backoff, a verifier adds four times its longest recent sync. With syncs of up to 5 s, the simulator now finalizes blocks about once a minute, and before not at all.
-A higher limit for the backoff was rejected, because liars can cause the backoff and would get the long views. So would a measure of other verifiers' latency.
+**Fix.** No timer ends a view before six syncs have had time. A verifier takes its own, or those of a quorum as the sequencers state them, whichever is longer. It believes the lowest statement of the
+live sequencers, so one honest sequencer cancels every lie at once. A slow verifier keeps syncing in an idle view, or a lying leader would keep its long view after the disk has recovered.
 
-**What remains.** The allowance applies only in one view of five, after two failed cycles. An independent test of this fix saw no block in 35 s with syncs of 2 s, and one after 82 s with syncs of 3 s.
-`tests/cases/stress/slow_syncs_stop_payments.py` is expected to fail.
+| Option | Result |
+| --- | --- |
+| Four own syncs, only in a view with a backoff | The first fix. An independent test saw no block in 35 s with syncs of 2 s, because one view of five has a backoff, and only after two failed cycles. |
+| A higher limit for the backoff | Not built. Liars cause a backoff during any outage, and would get a long view after it. |
+| Believe a blocking set of slow verifiers | Not built. With one of four verifiers dead, the one slow verifier is needed, and is no blocking set. |
+| Time out only once a quorum has complained | Not built. It adds a round trip to each liar's term, and can deadlock beside verifiers of 0.2.0. |
 
-**Limit.** If verifiers with fast disks hold a third of the stake and are no quorum, they still end every view after 2 s.
+**Cost.** A new message, which is sent only while syncs exceed 83 ms. A faulty leader then holds its view for six syncs.
 
-**Test.** `log_advances_although_every_sync_outlasts_the_longest_progress_timeout`.
+**Limit.** If fast verifiers hold a third of the stake and are no quorum, a live sequencer that lies, or runs 0.2.0, still lets them end every view after 2 s.
+
+**Tests.** `payments_commit_while_every_sync_is_slow`, `payments_commit_while_the_fast_verifiers_are_a_blocking_set_but_no_quorum`,
+`false_statements_of_slow_syncs_prolong_no_view_once_the_honest_disks_are_fast`, and the case `stress/slow_syncs_stop_payments`.

@@ -183,6 +183,17 @@ impl CatchUp {
         }
     }
 
+    pub fn handle_announcement(
+        &mut self,
+        from: NodeIndex,
+        request: SyncRequest,
+        byte_count: u32,
+        now_us: u64,
+    ) {
+        self.requests.set_time(now_us);
+        self.requests.record_announcement(from, request, byte_count);
+    }
+
     /// Optional: it saves waiting for a timeout.
     pub fn handle_disconnection(&mut self, peer: NodeIndex, now_us: u64) {
         self.requests.set_time(now_us);

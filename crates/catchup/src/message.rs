@@ -94,6 +94,8 @@ pub enum SyncMessage {
     Request(SyncRequest),
     /// It repeats the request instead of an id, so a reply to an earlier process cannot look like a lie.
     Reply(SyncRequest, SyncReply),
+    /// A reply of that many bytes follows. Earlier releases drop this message.
+    Announcement(SyncRequest, u32),
 }
 
 impl SyncMessage {

@@ -1,9 +1,10 @@
 //! The requests in flight, and when each peer may be asked again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::Arc;
 
+use attestlog_types::transfers::Transfers;
 use attestlog_types::{Committee, Domain, NodeIndex};
 
 use crate::{Output, Priority, SyncReply, SyncRequest};
@@ -12,6 +13,8 @@ use crate::{Output, Priority, SyncReply, SyncRequest};
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
 /// After this long without data from any peer, a request or its reply was probably lost.
 const RESEND_DELAY_US: u64 = 1_000_000;
+/// The same without data from a blocking set. Faulty peers could otherwise time their replies to prevent every retransmission.
+const MAX_RESEND_DELAY_US: u64 = 2_000_000;
 /// A reply this soon after a retransmission suggests a loss and not a slow link, so the next old request follows at once.
 const PROMPT_REPLY_US: u64 = 250_000;
 /// This only frees the peer's slot, so it can be long enough for a slow link.
@@ -29,6 +32,7 @@ pub(crate) struct Requests {
     /// Every other node. The verifiers come first, rotated so that lagging nodes begin with different ones.
     peers: Vec<NodeIndex>,
     send_times_us: BTreeMap<(NodeIndex, SyncRequest), u64>,
+    transfers: Transfers<SyncRequest>,
     /// By node id. They never shrink.
     retry_times_us: Vec<u64>,
     /// The peer with the earliest time gets the next request for data. A reply postpones that time by its latency
@@ -43,6 +47,9 @@ pub(crate) struct Requests {
     now_us: u64,
     /// The time of the last reply with data, or of the last retransmission.
     activity_us: u64,
+    /// When a blocking set had last sent data, or the time of the last retransmission, and who has sent data since.
+    blocking_activity_us: u64,
+    active_peers: BTreeSet<NodeIndex>,
     /// The latest retransmission, and its time.
     resent: Option<(SyncRequest, u64)>,
     outputs: Vec<Output>,
@@ -55,6 +62,7 @@ impl Requests {
             node,
             peers: Vec::new(),
             send_times_us: BTreeMap::new(),
+            transfers: Transfers::default(),
             retry_times_us: Vec::new(),
             turn_times_us: Vec::new(),
             resend_times_us: Vec::new(),
@@ -62,6 +70,8 @@ impl Requests {
             secret_seed,
             now_us: 0,
             activity_us: 0,
+            blocking_activity_us: 0,
+            active_peers: BTreeSet::new(),
             resent: None,
             outputs: Vec::new(),
         };
@@ -107,8 +117,21 @@ impl Requests {
         self.now_us
     }
 
+    /// No request ages while a slow link is busy. A hedge or a retransmission would queue behind the replies in
+    /// transit, and a timeout would discard them.
     pub fn set_time(&mut self, now_us: u64) {
+        let is_busy = self.transfers.iter_senders(now_us, |_| true).next().is_some();
+        if is_busy && self.transfers.is_link_slow(&self.committee, now_us) {
+            let times_us = [&mut self.activity_us, &mut self.blocking_activity_us].into_iter();
+            for time_us in times_us.chain(self.send_times_us.values_mut()) {
+                *time_us += now_us - self.now_us;
+            }
+        }
         self.now_us = now_us;
+    }
+
+    pub fn record_announcement(&mut self, peer: NodeIndex, request: SyncRequest, byte_count: u32) {
+        self.transfers.record_announcement(peer, request, byte_count, self.now_us);
     }
 
     pub fn get_peers(&self) -> &[NodeIndex] {
@@ -169,6 +192,7 @@ impl Requests {
 
     /// Returns whether the request was in flight. If not, the reply must be ignored.
     pub fn accept_reply(&mut self, peer: NodeIndex, request: SyncRequest, reply: &SyncReply) -> bool {
+        self.transfers.record_reply(peer, request, self.now_us);
         let Some(sent_us) = self.send_times_us.remove(&(peer, request)) else { return false };
         let penalty_us = self.compute_penalty_us(sent_us);
         if matches!(reply, SyncReply::Unavailable) {
@@ -179,6 +203,13 @@ impl Requests {
             let was_lost = resent.is_some_and(|(_, time_us)| self.now_us <= time_us + PROMPT_REPLY_US);
             self.activity_us = self.now_us.saturating_sub(if was_lost { RESEND_DELAY_US } else { 0 });
             self.postpone_turn(peer, request, if was_lost { 0 } else { penalty_us });
+            self.active_peers.insert(peer);
+            if self
+                .committee
+                .is_blocking(self.active_peers.iter().map(|it| self.committee.get_stake(*it)).sum())
+            {
+                (self.blocking_activity_us, self.active_peers) = (self.now_us, BTreeSet::new());
+            }
         }
         true
     }
@@ -187,9 +218,10 @@ impl Requests {
         (self.now_us - sent_us).min(HEDGE_DELAY_US) * self.peers.len() as u64
     }
 
-    /// Cancels the requests of a complete download, and charges each like a reply. The silent peers would otherwise
-    /// have the earliest turns, and the next download would wait for each of them in a row.
+    /// Cancels the requests of a complete download, and charges each like a reply. The other peers return to the secret
+    /// order. The next download would otherwise wait for each faulty peer in a row, if they were silent or the fastest.
     pub fn finish_download(&mut self) {
+        self.turn_times_us.fill(0);
         for ((peer, request), sent_us) in std::mem::take(&mut self.send_times_us) {
             let remaining_us = self.turn_times_us[usize::from(peer)].saturating_sub(self.now_us);
             self.postpone_turn(peer, request, self.compute_penalty_us(sent_us).max(remaining_us));
@@ -215,7 +247,9 @@ impl Requests {
     /// The oldest requests are those of a silent peer. So a request that satisfies `is_needed` has priority, and
     /// retransmissions rotate among the peers.
     pub fn resend_overdue_request(&mut self, is_needed: impl Fn(SyncRequest) -> bool) {
-        if self.now_us - self.activity_us < RESEND_DELAY_US {
+        if self.now_us - self.activity_us < RESEND_DELAY_US
+            && self.now_us - self.blocking_activity_us < MAX_RESEND_DELAY_US
+        {
             return;
         }
         let is_manifest = |request: &SyncRequest| matches!(request, SyncRequest::Manifest { .. });
@@ -226,6 +260,7 @@ impl Requests {
         });
         let Some((&(_, selected), _)) = entry.filter(|(_, sent_us)| is_overdue(**sent_us)) else { return };
         (self.activity_us, self.resent) = (self.now_us, Some((selected, self.now_us)));
+        self.blocking_activity_us = self.now_us;
         for &(to, request) in self.send_times_us.keys() {
             if request == selected {
                 self.resend_times_us[usize::from(to)] = self.now_us;
@@ -243,6 +278,7 @@ impl Requests {
     }
 
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
+        self.transfers.forget_peer(peer);
         if self.committee.is_member(peer) {
             self.suspend_peer(peer, UNREACHABLE_DELAY_US);
         }
@@ -299,5 +335,79 @@ mod tests {
         };
         let silent_flags: Vec<_> = std::iter::from_fn(hedge_request).map(is_silent).collect();
         assert_eq!(silent_flags, [&[false; 21][..], &[true; 10]].concat());
+    }
+
+    fn create_requests() -> Requests {
+        Requests::new(TestCluster::new(&[1; 31], 1, 2).committee.clone(), 31, [1; 4])
+    }
+
+    fn exchange_chunk(requests: &mut Requests, peer: NodeIndex, latency_us: u64) {
+        let request = SyncRequest::Chunk { height: 9, index: peer.into() };
+        requests.send_request(peer, request);
+        requests.set_time(requests.get_now_us() + latency_us);
+        requests.accept_reply(peer, request, &SyncReply::Chunk(Default::default()));
+    }
+
+    /// Returns the order in which the peers get one request that none of them answers.
+    fn list_hedge_order(mut requests: Requests) -> Vec<NodeIndex> {
+        let request = SyncRequest::Blocks { first_height: 1, last_height: 9, is_backfill: false };
+        let hedge_request = || {
+            let peer = requests.choose_peer(requests.get_peers().to_vec(), request, 1)?;
+            requests.send_request(peer, request);
+            Some(peer)
+        };
+        std::iter::from_fn(hedge_request).collect()
+    }
+
+    fn create_requests_with_fast_minority() -> Requests {
+        let mut requests = create_requests();
+        (0..31).for_each(|peer| exchange_chunk(&mut requests, peer, if peer < 10 { 1_000 } else { 20_000 }));
+        requests
+    }
+
+    #[test]
+    fn peers_that_were_fastest_in_one_download_do_not_come_first_in_the_next() {
+        let mut requests = create_requests_with_fast_minority();
+        requests.finish_download();
+        assert_eq!(list_hedge_order(requests), list_hedge_order(create_requests()));
+    }
+
+    /// An open bug: each of them can then cost a hedge delay. See `journal/bug-liars-time-catch-up-replies.md`.
+    #[test]
+    #[should_panic = "consecutive turns"]
+    fn fastest_peers_get_no_consecutive_turns_within_a_download() {
+        let peers = list_hedge_order(create_requests_with_fast_minority());
+        assert!(peers[..10].iter().any(|peer| *peer >= 10), "consecutive turns: {peers:?}");
+    }
+
+    #[test]
+    fn only_announcements_of_a_blocking_set_delay_the_timers_and_only_until_their_timeout() {
+        for (announcing_count, expected_seconds) in [(10, 10), (11, 25)] {
+            let (mut requests, request) = (create_requests(), SyncRequest::Chunk { height: 9, index: 0 });
+            (0..announcing_count).for_each(|peer| requests.send_request(peer, request));
+            (0..announcing_count).for_each(|peer| requests.record_announcement(peer, request, 1_000_000));
+            let have_expired = |second: &u64| {
+                requests.set_time(second * 1_000_000);
+                requests.expire_requests();
+                requests.iter_requests().next().is_none()
+            };
+            assert_eq!((1..100).find(have_expired), Some(expected_seconds));
+        }
+    }
+
+    #[test]
+    fn only_replies_of_a_blocking_set_postpone_a_retransmission_for_long() {
+        for (replying_count, expected_count) in [(10, 4), (11, 0)] {
+            let (mut requests, lost) = (create_requests(), SyncRequest::Chunk { height: 9, index: 99 });
+            requests.send_request(30, lost);
+            for peer in (0..replying_count).cycle().take(90) {
+                exchange_chunk(&mut requests, peer, 100_000);
+                requests.resend_overdue_request(|_| true);
+            }
+            let outputs = requests.take_outputs();
+            let copies =
+                outputs.iter().filter(|it| matches!(it, Output::Request { request, .. } if *request == lost));
+            assert_eq!(copies.count() - 1, expected_count, "{replying_count} peers reply");
+        }
     }
 }

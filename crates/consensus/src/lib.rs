@@ -40,8 +40,8 @@ pub use execution::{
 pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature, TipReport};
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};
 pub use message::{
-    MAX_EPOCH_PROOFS, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message, MessageKind,
-    TrafficClass,
+    Announcement, MAX_EPOCH_PROOFS, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, MAX_REPORTED_TIPS, Message,
+    MessageKind, TrafficClass,
 };
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
 pub use safety_store::{create_recovery_records, is_unsigned_amnesiac, read_stored_certificates};

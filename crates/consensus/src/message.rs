@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_types::epoch::EpochProof;
+use attestlog_types::transfers::MIN_ANNOUNCED_BYTES;
 use attestlog_types::{
     Block, Certificate, DecodeError, Envelope, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
 };
@@ -145,6 +146,26 @@ pub enum Message {
     Abstention {
         view: u64,
     },
+    /// From a verifier, how long its syncs take. From a sequencer, how long those of a quorum take. 0 withdraws it.
+    SlowSyncs {
+        duration_us: u64,
+    },
+    /// The sender has queued a large `Block`, `Chain` or `FinalBlocks` on another lane.
+    Announcement(Announcement),
+}
+
+/// Describes a reply with blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Announcement {
+    pub first_height: u64,
+    pub last_height: u64,
+    pub byte_count: u32,
+}
+
+impl Announcement {
+    pub fn contains_height(&self, height: u64) -> bool {
+        (self.first_height..=self.last_height).contains(&height)
+    }
 }
 
 /// Which connection a message should use, so that votes never queue behind blocks.
@@ -182,6 +203,23 @@ impl Message {
             Self::Handover(handover) => Some(handover.timeouts.view),
             _ => None,
         }
+    }
+
+    /// Returns what must be sent ahead of this message, if it is a large reply with blocks.
+    pub fn create_announcement(&self) -> Option<Announcement> {
+        let blocks = match self {
+            Self::Block(block) => std::slice::from_ref(block),
+            Self::Chain(blocks) | Self::FinalBlocks { blocks, .. } => blocks,
+            _ => return None,
+        };
+        let heights = || blocks.iter().map(|block| block.get_height());
+        let byte_count = blocks.iter().map(|block| block.as_bytes().len()).sum::<usize>();
+        let announcement = Announcement {
+            first_height: heights().min()?,
+            last_height: heights().max()?,
+            byte_count: byte_count.try_into().ok()?,
+        };
+        (byte_count >= MIN_ANNOUNCED_BYTES).then_some(announcement)
     }
 
     pub fn get_traffic_class(&self) -> TrafficClass {

@@ -76,6 +76,10 @@ impl SafetyWriter {
         }
     }
 
+    pub fn force_next_write(&mut self) {
+        self.votes = None;
+    }
+
     pub fn is_record_written(&self, record: &VoteRecord<Hash>) -> bool {
         self.votes.as_ref().is_some_and(|votes| votes.record == *record)
     }

@@ -7,6 +7,7 @@ use attestlog_network::Lane;
 use attestlog_replica::StreamMessage;
 use attestlog_types::freshness_proof::CommitStatement;
 use attestlog_types::health::SurveyMessage;
+use attestlog_types::transfers::MIN_ANNOUNCED_BYTES;
 use attestlog_types::{DecodeError, Hash, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -89,6 +90,21 @@ impl PeerFrame {
                     | Message::FinalBlocksRequest { .. }
             ) | Self::Sync(SyncMessage::Request(_))
         )
+    }
+
+    /// Returns what must be sent ahead of this frame, if it is a large reply.
+    pub fn create_announcement(&self) -> Option<Self> {
+        match self {
+            Self::Consensus(message) => {
+                Some(Self::Consensus(Message::Announcement(message.create_announcement()?)))
+            }
+            Self::Sync(SyncMessage::Reply(request, _)) => {
+                let byte_count =
+                    Some(self.compute_length()).filter(|length| *length >= MIN_ANNOUNCED_BYTES)?;
+                Some(Self::Sync(SyncMessage::Announcement(*request, byte_count.try_into().ok()?)))
+            }
+            _ => None,
+        }
     }
 
     pub fn select_lane(&self) -> Lane {

@@ -99,6 +99,7 @@ pub enum CatchUpEvent {
     StartStateSync { reason: StateSyncReason, min_height: u64 },
     CheckHistory,
     Reply { from: NodeIndex, request: SyncRequest, reply: SyncReply },
+    Announcement { from: NodeIndex, request: SyncRequest, byte_count: u32 },
     Disconnected(NodeIndex),
 }
 
@@ -111,6 +112,9 @@ impl CatchUpEvent {
             }
             Self::CheckHistory => catch_up.check_history(),
             Self::Reply { from, request, reply } => catch_up.handle_reply(from, request, reply, now_us),
+            Self::Announcement { from, request, byte_count } => {
+                catch_up.handle_announcement(from, request, byte_count, now_us)
+            }
             Self::Disconnected(peer) => catch_up.handle_disconnection(peer, now_us),
         }
     }

@@ -44,6 +44,9 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         PeerFrame::Sync(SyncMessage::Reply(request, reply)) => {
             Delivery::CatchUp(CatchUpEvent::Reply { from, request, reply })
         }
+        PeerFrame::Sync(SyncMessage::Announcement(request, byte_count)) => {
+            Delivery::CatchUp(CatchUpEvent::Announcement { from, request, byte_count })
+        }
         PeerFrame::CommitHeight(CommitHeightMessage::Request { request_id }) => {
             Delivery::Reply(CommitHeightMessage::Reply { request_id, height: replica.get_commit_height() })
         }

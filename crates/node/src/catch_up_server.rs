@@ -52,7 +52,11 @@ pub fn start_catch_up_server(shared: &Arc<Shared>, network: PeerNetwork) -> std:
         loop {
             let (peer, job) = server.wait_for_job(shared);
             let start_us = shared.get_monotonic_us();
-            let byte_count = send_frame(&network, [peer], &job.build_reply(replica, peer, start_us));
+            let reply = job.build_reply(replica, peer, start_us);
+            reply
+                .create_announcement()
+                .inspect(|announcement| _ = send_frame(&network, [peer], announcement));
+            let byte_count = send_frame(&network, [peer], &reply);
             let mut queue = server.queue.lock();
             let time_cost = queue.convert_time_to_bytes(shared.get_monotonic_us() - start_us);
             queue.record_reply(byte_count.max(time_cost), start_us);

@@ -185,8 +185,18 @@ impl Simulation {
         self.world.setup.max_sync_delay_us = delay_us;
     }
 
+    /// Adds `delay_us` to each sync of `node`.
+    pub fn delay_syncs(&mut self, node: NodeIndex, delay_us: u64) {
+        self.processes[usize::from(node)].machine.sync_delay_us = delay_us;
+    }
+
     pub fn set_uplink(&mut self, node: NodeIndex, uplink: Uplink) {
         self.world.network.set_uplink(node.into(), uplink);
+    }
+
+    /// Limits what `node` receives from the other nodes. `downlink.loss_probability` does not apply.
+    pub fn set_downlink(&mut self, node: NodeIndex, downlink: Uplink) {
+        self.world.network.set_downlink(node.into(), downlink);
     }
 
     /// Silently drops everything between the sequencer `node` and the production submitters.

@@ -10,6 +10,8 @@ use rand::rngs::SmallRng;
 use crate::SECOND;
 use crate::world::ProcessIndex;
 
+const PACKET_BYTES: usize = 1500;
+
 /// Applies to every link. Messages are reordered even without faults, because each has its own delay.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkFaults {
@@ -48,6 +50,15 @@ pub(crate) struct Network {
     links: Vec<Vec<Link>>,
     /// By process index, each with the time at which its queue is empty.
     uplinks: Vec<(Uplink, u64)>,
+    /// The same for what the process receives from other nodes.
+    downlinks: Vec<(Uplink, u64)>,
+}
+
+fn reserve_link((link, idle_us): &mut (Uplink, u64), lane: Lane, byte_count: usize, now_us: u64) -> u64 {
+    let duration_us = link.bytes_per_second.map_or(0, |rate| byte_count as u64 * SECOND / rate);
+    *idle_us = now_us.max(*idle_us) + duration_us;
+    let max_queueing_us = link.max_control_queueing_us.filter(|_| lane == Lane::Control);
+    (*idle_us - now_us).min(max_queueing_us.map_or(u64::MAX, |it| it + duration_us)) + link.delay_us
 }
 
 impl Network {
@@ -55,7 +66,8 @@ impl Network {
         let count = nodes.len();
         let links = vec![vec![Link::default(); count]; count];
         let uplinks = vec![Default::default(); count];
-        Self { faults: LinkFaults::default(), nodes, boots: vec![None; count], links, uplinks }
+        let downlinks = vec![Default::default(); count];
+        Self { faults: LinkFaults::default(), nodes, boots: vec![None; count], links, uplinks, downlinks }
     }
 
     pub fn get_processes(&self) -> Range<ProcessIndex> {
@@ -98,11 +110,17 @@ impl Network {
 
     /// Queues `byte_count` bytes on the uplink of `from`, and returns the delay that this adds.
     pub fn reserve_uplink(&mut self, from: ProcessIndex, lane: Lane, byte_count: usize, now_us: u64) -> u64 {
-        let (uplink, idle_us) = &mut self.uplinks[from];
-        let duration_us = uplink.bytes_per_second.map_or(0, |rate| byte_count as u64 * SECOND / rate);
-        *idle_us = now_us.max(*idle_us) + duration_us;
-        let max_queueing_us = uplink.max_control_queueing_us.filter(|_| lane == Lane::Control);
-        (*idle_us - now_us).min(max_queueing_us.map_or(u64::MAX, |it| it + duration_us)) + uplink.delay_us
+        reserve_link(&mut self.uplinks[from], lane, byte_count, now_us)
+    }
+
+    pub fn set_downlink(&mut self, index: ProcessIndex, downlink: Uplink) {
+        self.downlinks[index].0 = downlink;
+    }
+
+    pub fn reserve_downlink(&mut self, to: ProcessIndex, lane: Lane, byte_count: usize, now_us: u64) -> u64 {
+        // The senders' connections share the link, so a single packet does not wait for the others' data.
+        let lane = if byte_count <= PACKET_BYTES { Lane::Control } else { lane };
+        reserve_link(&mut self.downlinks[to], lane, byte_count, now_us)
     }
 
     pub fn is_connected(&self, first: ProcessIndex, second: ProcessIndex) -> bool {

@@ -281,6 +281,8 @@ impl World {
                 continue;
             }
             self.connect_processes(from, index);
+            let delay_us =
+                delay_us.max(self.network.reserve_downlink(index, lane, size.byte_count, self.now_us));
             let base_delay_us = delay_us + self.draw_link_delay(self.network.get_node(from), to);
             for delay_us in self.network.draw_deliveries(from, index, base_delay_us, &mut self.rng) {
                 let task = create_task(self.network.get_node(from));

@@ -15,6 +15,8 @@ pub const KEY_RENEWAL_VERSION: u16 = 3;
 pub const UNUSED_IDS_VERSION: u16 = 3;
 /// From this version on, every verifier signs its commit height, and a caller with only URLs requires that.
 pub const SIGNED_FRESHNESS_VERSION: u16 = 3;
+/// From this version on, every verifier acknowledges a large report.
+pub const ACKNOWLEDGED_REPORTS_VERSION: u16 = 3;
 /// From this version on, a verifier's reply about the time states how much of its step budget it has spent.
 pub const STEP_BUDGET_VERSION: u16 = 3;
 

@@ -12,7 +12,6 @@ from collections import Counter
 from case_support import IS_CONTROL, run_case
 from stress_support import list_late_payments, run_command, send_payments, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root"]
 MEGABITS_PER_SECOND = 10

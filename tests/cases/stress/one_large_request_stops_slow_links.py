@@ -9,7 +9,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from stress_support import create_transfers, list_late_payments, send_payments, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root"]
 STAKES = [17, 16, 17, 13, 13, 12, 12]

@@ -8,7 +8,6 @@ import time
 from case_support import IS_CONTROL, run_case
 from stress_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root", "strace"]
 DURATION_SECONDS = 35

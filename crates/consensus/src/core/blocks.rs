@@ -20,7 +20,10 @@ impl Core {
             return;
         }
         let is_stored = self.store_proposal(proposal);
-        if let Some(block) = block.filter(|_| is_stored || self.fetcher.is_block_expected(&self.protocol, id))
+        // On a slow link, a proposal of a later view can have named the block meanwhile.
+        let is_proposed = || self.protocol.proposals.iter_all().any(|it| it.get_block() == id);
+        if let Some(block) =
+            block.filter(|_| is_stored || is_proposed() || self.fetcher.is_block_expected(&self.protocol, id))
         {
             self.protocol.tree.insert_block(block);
         }

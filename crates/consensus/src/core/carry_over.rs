@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use attestlog_types::NodeIndex;
+use attestlog_types::budget::get_max_transit_us;
+use attestlog_types::{Block, NodeIndex};
 
 use super::term::Stage;
 use super::{Context, ProtocolState, SequencerState, TimeoutCollector};
@@ -188,7 +189,11 @@ impl CarryOver {
             |id: &BlockId| context.committee.is_blocking(self.sum_signing_stake(context, protocol, *id));
         let prefixes = paths.iter().map(|path| &path[..path.partition_point(has_blocking_signers)]);
         let path = extend_path(extend_path(&[], prefixes), paths.iter().map(Vec::as_slice));
-        path.last().copied().unwrap_or(self.base)
+        let tip = path.last().copied().unwrap_or(self.base);
+        // A block that outlasted its view on a slow link has arrived since, and a new one would be as late.
+        let own_nodes = list_own_descendants(context, protocol, tip).into_iter().take_while(is_usable);
+        let last_large_node = own_nodes.filter(|node| is_large(context, &node.block)).last();
+        last_large_node.map_or(tip, |node| get_block_id(&node.block))
     }
 
     fn sum_signing_stake(&self, context: &Context, protocol: &ProtocolState, id: BlockId) -> u64 {
@@ -230,6 +235,23 @@ impl CarryOver {
             || (node.verdict == Verdict::Failed
                 && !context.committee.is_blocking(self.sum_signing_stake(context, protocol, id)))
     }
+}
+
+/// Whether sending `block` to every node can take a whole view on the slowest supported link.
+pub(super) fn is_large(context: &Context, block: &Block) -> bool {
+    get_max_transit_us(block.as_bytes().len() * context.committee.get_nodes().len())
+        > context.config.progress_timeout_us
+}
+
+/// Returns the blocks above `ancestor` that this node proposed in its previous term, in ascending order.
+fn list_own_descendants<'a>(
+    context: &Context,
+    protocol: &'a ProtocolState,
+    ancestor: BlockId,
+) -> Vec<&'a TreeNode> {
+    let is_own = |it: &&Proposal| context.committee.get_view_sequencer(it.view) == context.node;
+    let own_tip = protocol.proposals.iter_all().filter(is_own).last();
+    own_tip.and_then(|tip| protocol.tree.get_path(ancestor, tip.get_block())).unwrap_or_default()
 }
 
 /// Takes the first of `paths`, which descend in rank, that continues `prefix`, and returns its longest continuation.

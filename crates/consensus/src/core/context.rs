@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use attestlog_types::membership::TRANSITION_US;
+use attestlog_types::transfers::Transfers;
 use attestlog_types::{Committee, Domain, Genesis, Membership, NodeIndex, Role, SigningKey};
 
 use super::sampler::VerifierSampler;
 use crate::clock::Clock;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::{Action, CoreConfig, Report, Time};
+use crate::{Action, Announcement, CoreConfig, Report, Time};
 
 const SAMPLER_SEED_DOMAIN: Domain = Domain::new("attestlog/1/sampler-seed");
 
@@ -26,6 +27,7 @@ pub(super) struct Context {
     pub clock: Clock,
     pub outbox: Outbox,
     pub peers: Peers,
+    pub transfers: Transfers<Announcement>,
     pub sampler: VerifierSampler,
 }
 
@@ -44,6 +46,7 @@ impl Context {
             clock: Clock::new(now),
             outbox: Outbox::default(),
             peers: Peers::new(committee.get_id_limit(), config.silence_timeout_us),
+            transfers: Transfers::default(),
             sampler: VerifierSampler::new(SAMPLER_SEED_DOMAIN.hash_bytes(&signature.0)),
             config,
             genesis,
@@ -90,6 +93,16 @@ impl Context {
 
     pub fn is_sequencer_live(&self, sequencer: NodeIndex) -> bool {
         sequencer == self.node || self.peers.is_live(sequencer, self.clock.get_now_us())
+    }
+
+    /// See `Transfers::is_in_transit`.
+    pub fn is_in_transit(&self, height: u64) -> bool {
+        self.transfers
+            .is_in_transit(&self.committee, self.clock.get_now_us(), |it| it.contains_height(height))
+    }
+
+    pub fn is_link_slow(&self) -> bool {
+        self.transfers.is_link_slow(&self.committee, self.clock.get_now_us())
     }
 
     pub fn has_live_sequencer(&self) -> bool {

@@ -113,8 +113,10 @@ impl Fetcher {
         let missing_blocks = list_missing_blocks(context, protocol, sequencer);
         self.fetches.retain(|id, _| missing_blocks.contains_key(id));
         let now_us = context.clock.get_now_us();
+        // Parallel requests would share such a link, and each would bring a copy.
+        let is_link_slow = !missing_blocks.is_empty() && context.is_link_slow();
         for (id, holders) in missing_blocks {
-            let is_urgent = urgency.poll_height(context, protocol, id.height);
+            let is_urgent = !is_link_slow && urgency.poll_height(context, protocol, id.height);
             let retry_us = context.config.fetch_delay_us / if is_urgent { 8 } else { 2 };
             let new_fetch = Fetch {
                 missed_us: now_us,
@@ -130,6 +132,7 @@ impl Fetcher {
                 if is_urgent || is_evicted { 0 } else { urgency.get_fetch_delay_us(context, protocol, id) };
             if context.clock.poll_deadline(fetch.missed_us + delay_us)
                 && context.clock.poll_periodic(&mut fetch.next_request_us, retry_us)
+                && !context.is_in_transit(id.height)
             {
                 // The term waits for this block, and all of its holders but one can be faulty.
                 let is_term_delayed = urgency.is_preparing_term
@@ -145,11 +148,14 @@ impl Fetcher {
                 let next_peer =
                     fetch.supplier.take().or(peers.get(fetch.request_count % peers.len().max(1)).copied());
                 // Faulty peers can be first in the order, and a faulty supplier can send one block at a time.
-                let needs_second_peer = is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0;
+                let needs_second_peer =
+                    !is_link_slow && (is_urgent || fetch.request_count > 0 || fetch.descendant_count > 0);
                 let sampled_peer =
                     needs_second_peer.then(|| context.sampler.draw_verifier(&context.committee));
                 let sampled_peer = sampled_peer.filter(|peer| *peer != context.node);
                 recipients.extend(next_peer.into_iter().chain(sampled_peer).chain(leader));
+                let senders = context.transfers.iter_senders(now_us, |it| it.contains_height(id.height));
+                senders.for_each(|peer| _ = recipients.remove(&peer));
                 for peer in recipients {
                     context.outbox.send(Recipients::Node(peer), fetch.create_request(id));
                 }

@@ -25,6 +25,7 @@ mod restart;
 mod sampler;
 mod served_blocks;
 mod skips;
+mod slow_syncs;
 mod status;
 mod term;
 mod timeouts;
@@ -53,6 +54,7 @@ use protocol::ProtocolState;
 use replay::{Replay, StateSyncNeeded};
 use restart::Handshake;
 use served_blocks::ServedBlocks;
+use slow_syncs::SlowSyncs;
 use term::SequencerState;
 use timeouts::TimeoutCollector;
 use verifier::VerifierState;
@@ -65,6 +67,7 @@ pub struct Core {
     handshake: Handshake,
     history_gate: HistoryGate,
     heartbeats: Heartbeats,
+    slow_syncs: SlowSyncs,
     fetcher: Fetcher,
     served_blocks: ServedBlocks,
     replay: Replay,
@@ -101,6 +104,7 @@ impl Core {
             handshake: Handshake::new(nonce),
             history_gate: HistoryGate::new(&context.config, &recovered),
             heartbeats: Heartbeats::default(),
+            slow_syncs: SlowSyncs::default(),
             fetcher: Fetcher::default(),
             served_blocks: ServedBlocks::default(),
             replay: Replay::new(context.node),
@@ -170,6 +174,7 @@ impl Core {
             Input::PeerConnected(peer) if self.context.is_peer(peer) => self.handle_connection(peer),
             Input::PeerDisconnected(peer) if self.context.is_peer(peer) => {
                 self.context.peers.record_disconnection(peer);
+                self.context.transfers.forget_peer(peer);
                 self.replay.cancel_request(peer);
             }
             Input::Message { .. } | Input::PeerConnected(_) | Input::PeerDisconnected(_) | Input::Tick => {}
@@ -195,6 +200,10 @@ impl Core {
     fn dispatch_message(&mut self, from: NodeIndex, message: Message) {
         let Self { context, protocol, .. } = self;
         let is_to_sequencer = context.role == Role::Sequencer && context.committee.is_verifier(from);
+        if let Some(reply) = message.create_announcement() {
+            let transit_us = context.transfers.record_reply(from, reply, context.clock.get_now_us());
+            self.replay.adapt_range_bytes(context, reply.byte_count as usize, transit_us);
+        }
         match message {
             Message::Proposal { proposal, block } => self.handle_proposal(proposal, block),
             Message::Certificate(certificate) => self.handle_certificate(from, certificate),
@@ -242,15 +251,24 @@ impl Core {
             Message::BlocksUnavailable { from_height, final_height } => {
                 self.replay.record_unavailable(from, from_height, final_height, context.clock.get_now_us());
             }
+            Message::Announcement(announcement) => context.transfers.record_announcement(
+                from,
+                announcement,
+                announcement.byte_count,
+                context.clock.get_now_us(),
+            ),
             // The driver answers these.
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) | Message::FinalHead(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
             Message::Ping { sent_us, is_nearest } => {
                 self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
             }
-            Message::Pong { .. } if is_to_sequencer => self.overdue.settle_report(context, from),
+            Message::Pong { .. } if is_to_sequencer => self.overdue.acknowledge_report(context, from),
             Message::Pong { sent_us } => {
                 self.monitor.links.record_pong(from, sent_us, context.clock.get_now_us())
+            }
+            Message::SlowSyncs { duration_us } => {
+                self.slow_syncs.record_statement(context, from, duration_us)
             }
             Message::Skip(certificate) => protocol.handle_skip_certificate(context, certificate),
             Message::Overdue { view, envelope } => {
@@ -312,6 +330,7 @@ impl Core {
             self.start_state_sync(StateSyncReason::Behind, min_height);
         }
         self.heartbeats.request_missed_certificates(&mut self.context, &self.protocol);
+        self.slow_syncs.send_statement(&mut self.context, self.verifier.get_sync_duration_us());
         self.resend_when_stalled();
         self.collect_garbage();
     }

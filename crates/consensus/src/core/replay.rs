@@ -1,23 +1,25 @@
 //! Catches up by fetching ranges of final blocks from many peers at once. Only certificates are believed.
 
-mod pacing;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use attestlog_types::transfers::PROMPT_TRANSIT_US;
 use attestlog_types::{Block, FinalityProof, Header, NodeIndex, Role};
 
-use self::pacing::Pacing;
 use super::ended_epochs::{anchor_replay, select_verifiable_range};
 use super::{Context, Core, ProtocolState, Urgency};
 use crate::block_tree::{REPLAY_WINDOW_BLOCKS, RETAINED_DEPTH, Verdict, get_block_id, get_parent_id};
-use crate::{Action, MAX_FINAL_BLOCKS, Message, Recipients};
+use crate::{Action, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients};
 
 /// A gap longer than this is not explained by blocks in transit.
 const MAX_TRANSIT_BLOCKS: u64 = 16;
 /// Short, because neither the size of the blocks nor the rate of the link is known before the first reply.
 const INITIAL_RANGE_LENGTH: u64 = 4;
+const INITIAL_RANGE_BYTES: usize = 256 << 10;
+const MIN_RANGE_BYTES: usize = 64 << 10;
+/// On a slow link, a slower reply halves the range.
+const MAX_RANGE_TRANSIT_US: u64 = 1_000_000;
 /// Finding the gaps takes time in proportion to the buffered blocks, so it does not follow every input.
 const SCAN_INTERVAL_US: u64 = 5_000;
 /// How long a peer gets no request after it lacked a range, and after it timed out or lied.
@@ -72,7 +74,7 @@ pub(super) struct Replay {
     last_peer: NodeIndex,
     /// The range length that fills one reply, judged from the last reply.
     range_length: u64,
-    pacing: Pacing,
+    range_bytes: usize,
     scan_us: u64,
     /// The certified head when the last state sync ended. Another one would leave as long a backlog, so the
     /// blocks up to here do not count towards the threshold.
@@ -93,7 +95,7 @@ impl Replay {
             first_gap: None,
             last_peer: node,
             range_length: INITIAL_RANGE_LENGTH,
-            pacing: Pacing::new(),
+            range_bytes: INITIAL_RANGE_BYTES,
             scan_us: 0,
             backlog_end: None,
             backlog_end_height: 0,
@@ -107,12 +109,20 @@ impl Replay {
         self.first_gap = None;
     }
 
+    /// A reply with blocks of `byte_count` bytes has taken `transit_us`.
+    pub fn adapt_range_bytes(&mut self, context: &Context, byte_count: usize, transit_us: u64) {
+        if transit_us <= PROMPT_TRANSIT_US {
+            self.range_bytes = self.range_bytes.max(MAX_FINAL_BLOCKS_BYTES.min(2 * byte_count));
+        } else if transit_us > MAX_RANGE_TRANSIT_US && context.is_link_slow() {
+            self.range_bytes = MIN_RANGE_BYTES.max(self.range_bytes / 2);
+        }
+    }
+
     pub fn cancel_request(&mut self, peer: NodeIndex) {
         self.fail_request(peer, 0);
     }
 
     pub fn record_unavailable(&mut self, peer: NodeIndex, from_height: u64, final_height: u64, now_us: u64) {
-        self.pacing.record_denial(peer, from_height);
         if self.requests.get(&peer).is_some_and(|request| request.heights.start == from_height) {
             self.fail_request(peer, now_us + LACKING_PEER_DELAY_US);
             if let Some(gap) = self.first_gap.as_mut().filter(|gap| gap.height == from_height) {
@@ -145,10 +155,12 @@ impl Replay {
         }
     }
 
-    fn expire_requests(&mut self, now_us: u64) {
-        let transit_us = self.pacing.get_transit_us(now_us);
-        let expired =
-            self.requests.iter().filter(|(_, it)| it.deadline_us.max(it.sent_us + transit_us) <= now_us);
+    fn expire_requests(&mut self, context: &Context) {
+        let now_us = context.clock.get_now_us();
+        let expired = self
+            .requests
+            .iter()
+            .filter(|(_, it)| it.deadline_us <= now_us && !context.is_in_transit(it.heights.start));
         for peer in expired.map(|(peer, _)| *peer).collect::<Vec<_>>() {
             self.fail_request(peer, now_us + FAULTY_PEER_DELAY_US);
         }
@@ -188,7 +200,7 @@ impl Replay {
         if !anchor_replay(context, protocol) || self.is_state_sync_cheaper(context, protocol) {
             return Err(StateSyncNeeded { min_height: next_height });
         }
-        self.expire_requests(context.clock.get_now_us());
+        self.expire_requests(context);
         self.request_certified_header(context, protocol);
         let (gaps, range_length) = (list_gaps(context, protocol).into_iter(), self.range_length);
         let gaps: Vec<_> =
@@ -273,6 +285,9 @@ impl Replay {
         let first_height = gaps[0].start;
         for gap in gaps {
             while let Some(heights) = self.find_unrequested(gap.clone()) {
+                if context.is_in_transit(heights.start) {
+                    break;
+                }
                 let peer = if heights.start == first_height {
                     self.choose_peer_for_first_gap(context, protocol)?
                 } else {
@@ -342,7 +357,6 @@ impl Replay {
         let Some(latest) = covering.max_by_key(|request| request.sent_us) else { return };
         // A hedge within a round trip between sites would only add replies that delay each other.
         let delay_us = context.config.fetch_delay_us / if is_urgent { 4 } else { 2 };
-        let delay_us = delay_us.max(self.pacing.get_transit_us(context.clock.get_now_us()));
         let (heights, is_late) =
             (height..latest.heights.end, context.clock.get_now_us() >= latest.sent_us + delay_us);
         let is_needed = match context.role {
@@ -350,7 +364,7 @@ impl Replay {
             Role::Verifier => is_urgent || !protocol.is_ready(context),
             Role::Observer => false,
         };
-        if is_late && is_needed {
+        if is_late && is_needed && !context.is_in_transit(height) {
             let (node, now_us) = (context.node, context.clock.get_now_us());
             let is_available = |peer: &NodeIndex| {
                 *peer != node
@@ -384,7 +398,6 @@ impl Replay {
         context.outbox.send(Recipients::Node(peer), request);
         self.last_peer = peer;
         let sent_us = context.clock.get_now_us();
-        self.pacing.record_request(peer, heights.start, sent_us);
         self.requests.insert(peer, RangeRequest { heights, sent_us, deadline_us: sent_us + timeout_us });
     }
 }
@@ -448,8 +461,6 @@ impl Core {
         let (Some(first_block), Some(last_block)) = (blocks.first(), blocks.last()) else { return };
         let (first_height, last_id) = (first_block.get_height(), get_block_id(last_block));
         let byte_count: usize = blocks.iter().map(|block| block.as_bytes().len()).sum();
-        let now_us = self.context.clock.get_now_us();
-        self.replay.pacing.record_reply(&self.context.committee, (from, first_height), byte_count, now_us);
         let final_height = self.protocol.tree.get_final_height();
         let is_useful = self.protocol.state_sync.is_none()
             && last_id.height > final_height
@@ -475,7 +486,7 @@ impl Core {
             self.replay.scan_us = 0;
         }
         if is_useful {
-            let range_length = self.replay.pacing.get_range_bytes() * blocks.len() / byte_count;
+            let range_length = self.replay.range_bytes * blocks.len() / byte_count;
             self.replay.range_length = (range_length as u64).clamp(1, MAX_FINAL_BLOCKS.into());
             self.protocol.tree.mark_certified(last_id);
             for block in blocks.into_iter().rev() {

@@ -16,6 +16,11 @@ pub(super) struct ServedBlocks {
     backoffs: BTreeMap<BlockId, BTreeMap<NodeIndex, ResendBackoff>>,
 }
 
+fn send_reply(context: &mut Context, to: NodeIndex, reply: Message) {
+    let announcement = reply.create_announcement().map(Message::Announcement);
+    announcement.into_iter().chain([reply]).for_each(|it| context.outbox.send(Recipients::Node(to), it));
+}
+
 impl ServedBlocks {
     /// What was in transit to `peer` is lost with its connection.
     pub fn forget_peer(&mut self, peer: NodeIndex) {
@@ -59,7 +64,7 @@ impl ServedBlocks {
         self.remove_discarded_blocks(protocol);
         if let Some(block) = protocol.tree.find_block(id) {
             if self.try_start_copy(context, from, block) {
-                context.outbox.send(Recipients::Node(from), Message::Block(block.clone()));
+                send_reply(context, from, Message::Block(block.clone()));
             }
         } else if id.height <= protocol.tree.get_final_height() {
             // The finality certificate makes the peer switch to replay.
@@ -88,7 +93,7 @@ impl ServedBlocks {
             .collect();
         match blocks.is_empty() {
             true => self.handle_block_request(context, protocol, from, id),
-            false => context.outbox.send(Recipients::Node(from), Message::Chain(blocks)),
+            false => send_reply(context, from, Message::Chain(blocks)),
         }
     }
 }

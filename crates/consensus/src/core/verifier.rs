@@ -6,6 +6,7 @@ use attestlog_types::record::Record;
 use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
 
 use super::block_time::poll_timestamp;
+use super::slow_syncs::is_sync_slow;
 use super::{Context, Core, LeaderMonitor, ProtocolState};
 use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict, get_block_id};
 use crate::rules::{BlockEpoch, Chain, Refusal, Rule, SigningRules, ViewBlock};
@@ -225,10 +226,15 @@ impl VerifierState {
         3 * self.last_sync_duration_us
     }
 
-    /// The backoff has a limit, because liars can cause it. They cannot slow this verifier's disk, so a view with a
-    /// backoff also allows the two syncs of a block's votes, each of which can wait for an earlier one.
-    fn add_sync_time(&self, base_timeout_us: u64, timeout_us: u64) -> u64 {
-        timeout_us + u64::from(timeout_us > base_timeout_us) * 4 * self.longest_sync_duration_us
+    pub fn get_sync_duration_us(&self) -> u64 {
+        self.longest_sync_duration_us
+    }
+
+    /// A faulty leader gives this verifier nothing to sync, and would get a long view after the disk has recovered.
+    fn measure_slow_disk(&mut self, context: &Context) {
+        if self.timed_sync.is_none() && is_sync_slow(context, self.longest_sync_duration_us) {
+            self.writer.force_next_write();
+        }
     }
 
     /// Activity without finality extends the deadline, so that overload slows the log down instead of
@@ -504,9 +510,14 @@ impl Core {
             };
             return context.clock.poll_deadline(protocol.view.entered_us + delay_us);
         }
-        let base_timeout_us = context.config.progress_timeout_us;
-        let timeout_us =
-            self.verifier.add_sync_time(base_timeout_us, protocol.apply_backoff(context, base_timeout_us));
+        let min_view_us = self.slow_syncs.get_min_view_us(context, self.verifier.get_sync_duration_us());
+        if !context.clock.poll_deadline(protocol.view.entered_us + min_view_us) {
+            if context.clock.poll_deadline(protocol.view.activity_us + context.config.progress_timeout_us) {
+                self.verifier.measure_slow_disk(context);
+            }
+            return false;
+        }
+        let timeout_us = protocol.apply_backoff(context, context.config.progress_timeout_us);
         let deadline_us =
             self.verifier.get_progress_deadline_us(context, protocol, &self.monitor, timeout_us);
         if context.clock.poll_deadline(deadline_us + self.overdue.get_extension_us(context, protocol)) {

@@ -166,8 +166,9 @@ impl Core {
         context.peers.record_connection(peer, context.clock.get_now_us());
         self.handshake.send_request(context, protocol, peer);
         self.served_blocks.forget_peer(peer);
+        context.transfers.forget_peer(peer);
         if context.role == Role::Sequencer {
-            self.overdue.settle_report(context, peer);
+            self.overdue.forget_reports(peer);
             protocol.send_certificates(context, Recipients::Node(peer));
             self.sequencer.resend_term(context, protocol, &self.timeouts, Recipients::Node(peer));
         } else if context.role == Role::Verifier && context.committee.is_sequencer(peer) {

@@ -19,6 +19,8 @@ pub(super) const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// payloads at `MIN_BYTES_PER_MICROSECOND`. A backlog must not trigger repairs, which would add to it.
 const BASE_REPAIR_TIMEOUT: Duration = Duration::from_millis(50);
 const MIN_BYTES_PER_MICROSECOND: usize = 40;
+/// Limits `AssemblyWindow::assembly_time`.
+const MAX_ASSEMBLY_TIME: Duration = Duration::from_secs(10);
 
 enum Progress {
     Waiting {
@@ -31,6 +33,7 @@ enum Progress {
 
 pub(super) struct Assembly {
     manifest: Manifest,
+    start: Instant,
     progress: Progress,
     shards: BTreeMap<usize, Bytes>,
     /// Whether this node has forwarded the shard that the origin sent to it.
@@ -70,11 +73,14 @@ pub(super) struct AssemblyWindow {
     origin: NodeIndex,
     session: SessionId,
     assemblies: BTreeMap<u64, Assembly>,
+    /// How long the shards of recent payloads took to arrive. On a slow link a repair would only share it with them,
+    /// so the timeout is at least twice this.
+    assembly_time: Duration,
 }
 
 impl AssemblyWindow {
     pub fn new(origin: NodeIndex, session: SessionId) -> Self {
-        Self { origin, session, assemblies: BTreeMap::new() }
+        Self { origin, session, assemblies: BTreeMap::new(), assembly_time: Duration::ZERO }
     }
 
     pub fn get_session(&self) -> SessionId {
@@ -116,16 +122,18 @@ impl AssemblyWindow {
             self.assemblies.values().filter(|assembly| matches!(assembly.progress, Progress::Waiting { .. }));
         let outstanding_bytes =
             new_bytes + waiting.map(|assembly| assembly.manifest.payload_bytes).sum::<usize>();
-        now + BASE_REPAIR_TIMEOUT
-            + Duration::from_micros((outstanding_bytes / MIN_BYTES_PER_MICROSECOND) as u64)
+        let transfer_time = Duration::from_micros((outstanding_bytes / MIN_BYTES_PER_MICROSECOND) as u64);
+        now + (BASE_REPAIR_TIMEOUT + transfer_time).max(2 * self.assembly_time)
     }
 
     fn insert_assembly(&mut self, manifest: Manifest, now: Instant) {
         let progress =
             Progress::Waiting { repair_deadline: self.compute_repair_deadline(manifest.payload_bytes, now) };
         let sequence = manifest.id.sequence;
-        self.assemblies
-            .insert(sequence, Assembly { manifest, progress, shards: BTreeMap::new(), is_relayed: false });
+        self.assemblies.insert(
+            sequence,
+            Assembly { manifest, start: now, progress, shards: BTreeMap::new(), is_relayed: false },
+        );
         if self.assemblies.len() > MAX_ASSEMBLY_COUNT {
             self.assemblies.pop_first();
         }
@@ -140,6 +148,7 @@ impl AssemblyWindow {
             *repair_deadline = extended_deadline.max(*repair_deadline);
         }
         if assembly.shards.len() == usize::from(assembly.manifest.data_shard_count) {
+            self.assembly_time = (now - assembly.start).clamp(self.assembly_time / 2, MAX_ASSEMBLY_TIME);
             return Some(assembly.complete());
         }
         while self.get_buffered_bytes() > MAX_BUFFERED_BYTES
@@ -155,6 +164,7 @@ impl AssemblyWindow {
         match self.assemblies.get_mut(&id.sequence) {
             Some(assembly) if assembly.manifest.id == id && !assembly.is_finished() => {
                 assembly.finish();
+                self.assembly_time /= 2;
                 true
             }
             _ => false,

@@ -13,6 +13,7 @@ mod equivocate;
 mod extend_boundary;
 mod extreme_values;
 mod false_dissent;
+mod false_slow_syncs;
 mod false_time;
 mod false_timeouts;
 mod fork;
@@ -77,6 +78,8 @@ pub enum Behavior {
     /// Only a scenario uses it.
     Postdate,
     /// Only scenarios use it.
+    FalseSlowSyncs,
+    /// Only scenarios use it.
     DelayCatchUp(DelayCatchUp),
 }
 
@@ -134,6 +137,7 @@ impl Behavior {
             Self::Accomplice => Box::new(accomplice::Accomplice::default()),
             Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
             Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
+            Self::FalseSlowSyncs => Box::new(false_slow_syncs::FalseSlowSyncs),
             Self::Postdate => Box::new(postdate::Postdate),
             Self::DelayCatchUp(liar) => Box::new(liar),
             Self::ExtendBoundary => Box::new(extend_boundary::ExtendBoundary),

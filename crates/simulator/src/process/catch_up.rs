@@ -28,7 +28,11 @@ impl NodeRuntime {
         if let Some((peer, job)) = self.workers.server.pop_request(now_us) {
             let reply = job.build_reply(&self.replica, peer, now_us);
             self.workers.server.record_reply(reply.compute_length(), now_us);
-            machine.send_frame(world, peer, reply);
+            reply
+                .create_announcement()
+                .into_iter()
+                .chain([reply])
+                .for_each(|it| machine.send_frame(world, peer, it));
         }
         self.workers.schedule_server(machine, world);
     }

@@ -62,6 +62,8 @@ pub(crate) struct Machine {
     pub clock: MachineClock,
     /// Multiplies the delays of execution and syncs.
     pub slowdown: u64,
+    /// Is added to each sync.
+    pub sync_delay_us: u64,
     /// The node crashes after performing this many more actions of the core or of catch-up.
     pub remaining_actions: Option<u32>,
     pub execution_fault: Option<ExecutionFault>,
@@ -171,6 +173,7 @@ impl Process {
             has_disk_fault: false,
             clock: MachineClock::new(),
             slowdown: 1,
+            sync_delay_us: 0,
             remaining_actions: None,
             execution_fault: None,
             adversary: behavior.map(|behavior| behavior.create_adversary(world, node)),

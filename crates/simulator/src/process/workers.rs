@@ -82,7 +82,7 @@ impl Journal {
             self.writer.append(&std::mem::take(&mut self.queued_records))?;
             self.running_sync = Some(std::mem::take(&mut self.queued_completion));
             let delay_us = world.draw_delay(world.setup.max_sync_delay_us * machine.slowdown);
-            machine.schedule_task(world, delay_us, Task::Sync);
+            machine.schedule_task(world, machine.sync_delay_us + delay_us, Task::Sync);
         }
         Ok(())
     }

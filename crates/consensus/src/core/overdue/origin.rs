@@ -40,15 +40,25 @@ impl OverdueState {
         })));
     }
 
-    /// The last report is no longer in transit to `verifier`.
-    pub fn settle_report(&mut self, context: &Context, verifier: NodeIndex) {
-        self.pacer.settle_verifier(context, verifier);
+    pub fn acknowledge_report(&mut self, context: &Context, verifier: NodeIndex) {
+        self.pacer.record_acknowledgement(verifier, context.clock.get_now_us());
+    }
+
+    /// `verifier` has a new connection.
+    pub fn forget_reports(&mut self, verifier: NodeIndex) {
+        self.pacer.forget_verifier(verifier);
+    }
+
+    /// Whether this sequencer's reports are late on the links to a blocking set.
+    pub fn are_links_congested(&self, context: &Context) -> bool {
+        self.pacer.is_congested(context)
     }
 
     pub fn report_overdue_envelope(&mut self, context: &mut Context, view: u64, overdue: OverdueEnvelope) {
         let OverdueEnvelope { envelope, blames_leader } = overdue;
         self.alert_end_us = context.clock.get_now_us() + get_starvation_memory_us(context);
-        if !self.pacer.try_start_report(context, &envelope) {
+        let verifiers = self.pacer.start_report(context, &envelope);
+        if verifiers.is_empty() {
             return;
         }
         self.search_us += get_report_pause_us(context, &envelope);
@@ -56,6 +66,12 @@ impl OverdueState {
             self.own_starvation_end_us = self.alert_end_us;
         }
         let view = if blames_leader { view } else { NO_VIEW };
-        context.outbox.send(Recipients::Verifiers, Message::Overdue { view, envelope });
+        let message = Message::Overdue { view, envelope };
+        match verifiers.len() == context.committee.get_verifiers().len() {
+            true => context.outbox.send(Recipients::Verifiers, message),
+            false => verifiers
+                .into_iter()
+                .for_each(|it| context.outbox.send(Recipients::Node(it), message.clone())),
+        }
     }
 }
