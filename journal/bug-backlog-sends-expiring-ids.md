@@ -1,25 +1,22 @@
-# A submitter in an overload sends only ids that expire
+# In an overload, every id of a submitter expires
 
-**Partly fixed.** **Found by** the independent check of the intake (K67) and the simulator (K46), and on real processes by the independent test under stress at cf09303.
+**Found by** the independent check of the intake (K67) and the simulator (K46), and on real processes by the independent test under stress at cf09303.
 
 **How it showed.** With an id window below the submitter's timeout, a long overload gave few receipts or none.
 
-**Cause.** The backlog sent the oldest operations that had 1 s left, however long an envelope needed to reach a block.
+**Cause.** The builder filled a block with the oldest envelopes, and only then dropped the expired ones. On real processes, blocks of 64 operations held 10 on average, nearly all of them the gateway's.
 
-**Fix.** Once an envelope's ids have expired in transit, the backlog expects twice that transit time, and passes over older operations while it has newer ones.
-The age of unanswered envelopes was rejected as the measure, because a stall of 4 s would then drop payments that can still commit.
+**Fix.** An expired envelope takes no space in a block, whether it is in a stream or required.
 
-Receipts in 30 s of the simulator, with blocks of 64 operations and 8,000 transfers/s offered, one seed:
+**The first fix was in the client, and is removed.** After an id had expired in transit, the backlog dropped the operations that it expected to expire too. An independent test showed that one late retry during
+an outage then made a gateway drop every token's payments that had waited 1.25 s, for 144 s.
 
-| Id window | Longest sync | Before | After |
+Receipts in 30 s of the simulator, with blocks of 64 operations, syncs of up to 250 ms and 8,000 transfers/s offered, one seed:
+
+| Id window | No fix | The client's | The builder's |
 | --- | --- | --- | --- |
-| 8 s | 250 ms | 261 | 9,677 |
-| 5 s | 250 ms | 588 | 3,544 |
-| 2 s | 100 ms | 13,384 | 29,788 |
-| 2 s | 250 ms | 124 | 278 |
-| 8 s | 450 ms | 0 | 52 |
+| 8 s | 261 | 9,677 | 4,004 |
+| 2 s | 124 | 278 | 3,941 |
 
-**What remains.** In the last two rows even new ids expire. A trace showed credits of 3,000 for a window of about 240, so they probably expire in the sequencer's queue:
-a held-back stream's credit grows by the speed of execution, which ignores the disks. Letting a large envelope exceed a block's limit changed nothing.
-
-**Tests.** `submitters_keep_getting_receipts_while_their_backlog_outlasts_the_id_window`. `tests/cases/stress/k46_every_id_of_a_submitter_expires.py` is still expected to fail.
+**Tests.** `expired_envelopes_take_no_space_in_a_block`, `submitters_keep_getting_receipts_while_their_backlog_outlasts_the_id_window`, and the cases `stress/k46_every_id_of_a_submitter_expires` and
+`record/one_expired_retry_drops_later_payments`.

@@ -79,12 +79,20 @@ fn select_envelopes(
     let mut space =
         BlockSpace::new(request.max_operations.min(ledger.count_free_entries(request.timestamp_us)));
     let mut hashes = HashSet::new();
-    let required = request.required_envelopes.iter().cloned().map(HashedEnvelope::new);
+    // In an overload the oldest envelopes can all have expired, and every block would be empty if they took its space.
+    let is_current = |envelope: &Envelope| {
+        ledger
+            .get_admitted_times(request.timestamp_us)
+            .iter_admitted_ids(envelope.get_operations())
+            .any(|id| id.is_some())
+    };
+    let required =
+        request.required_envelopes.iter().filter(|it| is_current(it)).cloned().map(HashedEnvelope::new);
     let required =
         required.filter(|hashed| hashes.insert(hashed.hash) && space.try_reserve(&hashed.envelope));
     let mut candidates: Vec<_> = required.map(|hashed| (replica.node, hashed)).collect();
     let parent = (ledger.get_tip().height, request.parent_hash);
-    candidates.extend(replica.intake.lock().take_envelopes(parent, space, hashes));
+    candidates.extend(replica.intake.lock().take_envelopes(parent, space, hashes, is_current));
 
     let signers = ledger.get_signers();
     candidates.retain(|(_, hashed)| {

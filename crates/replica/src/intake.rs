@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use attestlog_types::wire::Refusal;
-use attestlog_types::{Block, FinalityProof, Hash, NodeIndex};
+use attestlog_types::{Block, Envelope, FinalityProof, Hash, NodeIndex};
 
 use credits::Credits;
 pub use credits::{ClientId, ClientSink, TokenId};
@@ -257,11 +257,13 @@ impl Intake {
     }
 
     /// Returns the envelopes for a child of the parent, each with its origin. `excluded` holds those that it has already.
+    /// An envelope for which `is_current` is false takes no space.
     pub(crate) fn take_envelopes(
         &mut self,
         (parent_height, parent_hash): (u64, Hash),
         space: BlockSpace,
         mut excluded: HashSet<Hash>,
+        is_current: impl Fn(&Envelope) -> bool,
     ) -> Vec<(NodeIndex, Arc<HashedEnvelope>)> {
         self.recent_blocks.roll_back(parent_height, parent_hash);
         if self.last_built_hash.take() != Some(parent_hash) {
@@ -269,7 +271,9 @@ impl Intake {
         }
         let preferred_origin = self.review.has_priority(self.now_us).then_some(self.node);
         self.streams.take_envelopes(space, preferred_origin, |hashed| {
-            !self.recent_blocks.contains_envelope(&hashed.hash) && excluded.insert(hashed.hash)
+            !self.recent_blocks.contains_envelope(&hashed.hash)
+                && is_current(&hashed.envelope)
+                && excluded.insert(hashed.hash)
         })
     }
 

@@ -7,7 +7,6 @@ second, or with --control 20. A gateway sends 5 a second.
 from case_support import IS_CONTROL, run_case
 from stress_support import send_payments, start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root", "strace"]
 MAX_GAP_SECONDS = 10

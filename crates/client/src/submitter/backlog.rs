@@ -11,8 +11,6 @@ use super::submission::{Content, Part, push_part};
 
 /// Exceeds the time from sending to the receipt in an overload.
 const MIN_REMAINING_TIME: Duration = Duration::from_secs(1);
-/// After an envelope has expired in transit, its transit time counts for this many times as long.
-const EXPIRY_MEMORY_FACTOR: u32 = 8;
 
 struct WaitingPart {
     part: Part,
@@ -25,11 +23,9 @@ struct WaitingPart {
 }
 
 impl WaitingPart {
-    /// Whether its receipt would probably miss `deadline` if it were sent at `now`. `transit_time` applies after an eighth
-    /// of the part's time, so that the newest parts stay.
-    fn is_stale(&self, now: Instant, transit_time: Duration) -> bool {
-        let wait = now - self.arrival_time;
-        self.deadline - now <= MIN_REMAINING_TIME.min(wait).max(transit_time.min(7 * wait))
+    /// Whether its receipt would probably miss `deadline` if it were sent at `now`.
+    fn is_stale(&self, now: Instant) -> bool {
+        self.deadline - now <= MIN_REMAINING_TIME.min(now - self.arrival_time)
     }
 
     /// Returns how many operations leave together next. Only a part that exceeds an envelope is split, so that a
@@ -62,8 +58,6 @@ pub(super) struct Backlog {
     /// The sent weight of the origin that was served last, before that turn. An idle origin gains no credit below it.
     virtual_time: u64,
     operation_count: usize,
-    /// The time that an envelope is expected to need, and until when. It is set only once ids have expired in transit.
-    expected_transit: Option<(Duration, Instant)>,
 }
 
 impl Backlog {
@@ -74,7 +68,6 @@ impl Backlog {
             sent_weights: BTreeMap::new(),
             virtual_time: 0,
             operation_count: 0,
-            expected_transit: None,
         }
     }
 
@@ -107,27 +100,15 @@ impl Backlog {
         }
     }
 
-    /// An envelope was unanswered `transit_time` after it had left, and its ids have expired. It needed longer than that.
-    pub fn record_expiry(&mut self, transit_time: Duration, now: Instant) {
-        let expected_time = 2 * transit_time;
-        if expected_time >= self.get_transit_time(now) {
-            self.expected_transit = Some((expected_time, now + EXPIRY_MEMORY_FACTOR * expected_time));
-        }
-    }
-
-    fn get_transit_time(&self, now: Instant) -> Duration {
-        self.expected_transit.filter(|(_, end_time)| now < *end_time).map_or(Duration::ZERO, |(time, _)| time)
-    }
-
     /// Removes the leading parts that are past their deadline, or are stale while a later one is not. In a long overload,
     /// every operation would otherwise leave just before its deadline, and none would get a receipt.
     /// Returns each with its deadline.
     pub fn take_stale_parts(&mut self, now: Instant) -> Vec<(Part, Instant)> {
-        let (mut parts, transit_time) = (Vec::new(), self.get_transit_time(now));
+        let mut parts = Vec::new();
         self.queues.retain(|_, queue| {
-            let has_fresh_part = queue.back().is_some_and(|last| !last.is_stale(now, transit_time));
+            let has_fresh_part = queue.back().is_some_and(|last| !last.is_stale(now));
             let is_removed = |waiting: &mut WaitingPart| {
-                waiting.deadline <= now || (has_fresh_part && waiting.is_stale(now, transit_time))
+                waiting.deadline <= now || (has_fresh_part && waiting.is_stale(now))
             };
             while let Some(waiting) = queue.pop_front_if(is_removed) {
                 self.operation_count -= waiting.part.range.len();

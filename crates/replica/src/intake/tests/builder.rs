@@ -43,6 +43,18 @@ fn required_envelopes_count_towards_the_block_limits() {
 }
 
 #[test]
+fn expired_envelopes_take_no_space_in_a_block() {
+    let mut cluster = Cluster::new();
+    let [streamed, required] = [0, 1].map(|index| {
+        let id = TransferId::new(cluster.keys.genesis.timestamp_us / 1000 - 100_000, index);
+        cluster.keys.sign_envelope(vec![Operation::new_transfer(id, 1, 2, 5)])
+    });
+    let current = cluster.sign_transfers(1);
+    cluster.deliver_message(2, 1, &create_update(7, 0, &[streamed, current]));
+    assert_eq!(cluster.propose_with_required(1, vec![required]).get_results().len(), 1);
+}
+
+#[test]
 fn expired_envelope_does_not_block_its_stream() {
     let mut cluster = Cluster::new();
     let id = TransferId::new(cluster.keys.genesis.timestamp_us / 1000 - 100_000, 0);
