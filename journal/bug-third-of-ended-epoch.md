@@ -13,4 +13,7 @@
 **What remains.** A reader that reaches no node of a later epoch still believes that third, up to the height of the boundary. It sees an old certificate, a third of the stake and silence,
 exactly as when the log has stopped, and a minimum height must be answered then. Only refusing those reads without a quorum, or Merkle proofs of absence, would close it.
 
+**Attempt, not kept.** Requiring a quorum's round whenever the head is not recent closed it, and passed the other tests of the mock cluster. But every outage of a quorum would then refuse
+holds, signers, missing accounts and histories at a minimum height, which are promised to need no quorum. That takes only an ordinary fault. The bug takes stolen keys, and a checkpoint prevents it.
+
 **Test.** `third_of_a_past_epoch_denies_no_hold_*` in `crates/client/tests/mock_cluster/epochs.rs`. The second is expected to fail.

@@ -156,3 +156,15 @@ async fn observers_cannot_omit_an_entry_that_one_verifier_still_holds() {
     let expected = cluster.lock_chain().list_entries();
     assert_eq!(read_whole_history(&cluster.create_reader()).await, expected);
 }
+
+/// A known issue: requiring that verifier's page would let any silent one fail the history.
+#[tokio::test]
+#[should_panic(expected = "an entry was omitted")]
+async fn observers_cannot_omit_an_entry_that_a_silent_verifier_holds() {
+    let cluster =
+        start_cluster(TAMPERS[0], vec![OBSERVER, OBSERVER + 1], [&MINORITY[1..], &MAJORITY].concat());
+    cluster.set_query_handler([MINORITY[0]], |_, _, _| None);
+    let expected = cluster.lock_chain().list_entries();
+    let page = cluster.create_reader().read_account_history(2, 0..u64::MAX, 0, 10).await;
+    assert!(page.ok().is_none_or(|page| page.entries == expected), "an entry was omitted");
+}
