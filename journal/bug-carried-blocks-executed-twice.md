@@ -18,13 +18,13 @@ the liars still lead. No block is dropped, and a log that advances, even in an o
 The first two variants left the first blocks of the chain unchecked, and those force the rollback. Proposing each block as soon as it is executed was rejected:
 verifiers take a proposal after the view's first lock as a new one, and would blame the leader for what it omits.
 
-**The bound still fails with other strategies.** Two short searches from this one, of 12 s a run, found these. Neither was traced. Each is a test in `attacks.rs` that is expected to fail.
+**The bound still fails with other strategies.** Two short searches from this one, of 12 s a run, found these. Each is a test in `attacks.rs` that is expected to fail.
 
 | Strategy | Before these changes, 8 seeds | After |
 | --- | --- | --- |
 | Liars starve the standbys | 3 over 5 s, up to 6.8 s | 2 over 5 s, up to 6.3 s |
 | A client floods too | 6.0 to 8.7 s | 6.7 to 7.9 s in five; in three a payment reached its timeout of 10 s |
 
-So the flood may have become worse. With either the early check of signatures or the shorter pipeline of a congested leader switched off, its 8 seeds took 5.6 to 9.3 s. That few seeds do not tell which is the cause.
+[bug-limits-of-the-delay-bounds.md](bug-limits-of-the-delay-bounds.md) traces both.
 
 **Test.** `three_liars_keep_the_bound_with_a_block_interval_of_200_ms`, now with 12 seeds. Seed 1 alone passed by chance after an unrelated change.

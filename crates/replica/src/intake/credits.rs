@@ -148,8 +148,9 @@ impl Credits {
         connection.backlog_weight = backlog_weight;
         connection.unanswered_weight += weight;
         token.unanswered_weight += weight;
-        let is_backlogged =
-            backlog_weight as u64 > connection.credit.saturating_sub(connection.received_weight);
+        let is_backlogged = backlog_weight as u64
+            > connection.credit.saturating_sub(connection.received_weight)
+            || token.unanswered_weight > self.limits.get_max_overtaking_token_weight();
         connection.backlogged_count += usize::from(is_backlogged);
         let request = Request { client, token: connection.token, request_id, weight, is_backlogged };
         Ok((request, connection.backlogged_count > 0))
@@ -227,6 +228,26 @@ impl Credits {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    struct DiscardingSink;
+
+    impl ClientSink for DiscardingSink {
+        fn send_frames(&self, _: Vec<Bytes>) {}
+    }
+
+    #[test]
+    fn token_that_reconnects_beyond_all_credit_overtakes_nothing() {
+        let limits = IntakeLimits { block_operations: 1024 };
+        let (mut credits, weight) =
+            (Credits::new(limits), IntakeLimits::get_total_credit(limits.get_max_window()));
+        let is_bulk = |token| {
+            let client = credits.add_client(Arc::new(DiscardingSink), token, weight);
+            let (_, is_bulk) = credits.admit_request(client, 0, weight, 0).unwrap();
+            credits.remove_client(client);
+            is_bulk
+        };
+        assert_eq!([0, 0, 0, 0, 1].map(is_bulk), [false, false, true, true, false]);
+    }
 
     #[test]
     fn fair_level_gives_what_small_demands_leave_to_the_large_ones() {

@@ -75,6 +75,12 @@ impl IntakeLimits {
         8 * self.get_max_window().max(MAX_ENVELOPE_WEIGHT)
     }
 
+    /// A token holds more only through the envelopes that idle connections send without credit. It then has a backlog,
+    /// whatever they state, and must not overtake the tokens that state theirs.
+    pub(super) fn get_max_overtaking_token_weight(&self) -> usize {
+        2 * Self::get_total_credit(self.get_max_window())
+    }
+
     /// With the queue, it holds 5 s of the promised load in the larger envelopes of a stall.
     pub(super) fn get_max_stream_weight(&self) -> usize {
         10 * self.get_initial_window()

@@ -372,7 +372,7 @@ pub const FLOOD_STRATEGY: &str = "sequencer_behavior=ShowCertificatesToFew term=
     false_reports=distinct batch_delay=190 equivocates_batches=yes stream_flood=valid bulk_claim=flood \
     client_flood=no_backlog verifier_behavior=ExtremeValues timeout_delay=950 false_relays=yes";
 
-/// Known issue: every seed takes over 6 s, and some payments reach their timeout.
+/// Known issue: nearly every seed takes about 7 s.
 #[test]
 #[should_panic(expected = "achieved")]
 fn three_liars_with_a_flooding_client_keep_the_bound_with_a_block_interval_of_200_ms() {
