@@ -5,7 +5,8 @@
 **Cause.** A block needs two syncs within one view, and the backoff of the progress timeout ends at 2 s. Verifiers with fast disks also end the view of the slow ones, if they hold a third of the stake.
 
 **Fix.** No timer ends a view before six syncs have had time. A verifier takes its own, or those of a quorum as the sequencers state them, whichever is longer. It believes the lowest statement of the
-live sequencers, so one honest sequencer cancels every lie at once. A slow verifier keeps syncing in an idle view, or a lying leader would keep its long view after the disk has recovered.
+live sequencers, so one honest sequencer cancels every lie at once. A slow verifier keeps syncing in a view without finality, or a lying leader would keep its long view after the disk has recovered.
+At first it did so only in a view without activity, and in seed 73000214 a liar's false proposals then delayed a payment by over 5 s.
 
 | Option | Result |
 | --- | --- |

@@ -512,7 +512,7 @@ impl Core {
         }
         let min_view_us = self.slow_syncs.get_min_view_us(context, self.verifier.get_sync_duration_us());
         if !context.clock.poll_deadline(protocol.view.entered_us + min_view_us) {
-            if context.clock.poll_deadline(protocol.view.activity_us + context.config.progress_timeout_us) {
+            if context.clock.poll_deadline(protocol.view.progress_us + context.config.progress_timeout_us) {
                 self.verifier.measure_slow_disk(context);
             }
             return false;
