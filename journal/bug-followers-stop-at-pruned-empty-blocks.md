@@ -11,4 +11,4 @@ followers already did.
 
 **Cost:** No hash links the two blocks, so a restore is missed if the new log had exactly as many entries at the end of its pruned part.
 
-**Tests:** `tests/cases/connectors/feed_stops_when_only_empty_blocks_are_pruned.py`, `test_followers_continue_if_only_empty_blocks_are_pruned`.
+**Test:** `test_followers_continue_if_only_empty_blocks_are_pruned`.

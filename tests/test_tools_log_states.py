@@ -135,7 +135,9 @@ def test_sink_stops_on_a_pruned_log_and_can_start_later(pruned_cluster, postgres
 def test_followers_continue_if_only_empty_blocks_are_pruned(pruned_cluster, postgres_server, tmp_path):
     cluster, path = pruned_cluster, tmp_path / "feed.jsonl"
     sink_arguments = ["sink", "--database", postgres_server.url, "--from=now", "--once"]
+    feed_arguments = ["feed", "--output", tmp_path / "stopped.jsonl", "--from=now", "--once"]
     cluster.run_command(*sink_arguments)
+    cluster.run_command(*feed_arguments)
     feed = cluster.start_command("feed", "--output", path, "--from=now", "--report-lag=1ms", stderr=subprocess.PIPE)
     assert any(b"lag_p50_ms" in line for line in feed.stderr)
     feed.send_signal(signal.SIGSTOP)
@@ -152,6 +154,8 @@ def test_followers_continue_if_only_empty_blocks_are_pruned(pruned_cluster, post
     feed.send_signal(signal.SIGCONT)
     cluster.run_command(*sink_arguments)
     assert postgres_server.run_query("SELECT position FROM attestlog_entries") == [str(position)]
+    cluster.run_command(*feed_arguments)
+    assert json.loads((tmp_path / "stopped.jsonl").read_text())["position"] == position
     wait_until(lambda: feed.poll() or path.read_text().endswith("\n"), "the feed writes")
     feed.kill()
     assert json.loads(path.read_text())["position"] == position
