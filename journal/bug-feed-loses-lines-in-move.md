@@ -6,13 +6,16 @@
 
 **Cause:** The feed saw only a deletion, and continued after its cursor.
 
-**Fix:** It watches the output with inotify. If the file is deleted within 60 s after a reader closed it, a write followed that reader's
-last read, and no copy is beside it, the feed stops and asks for `--resume-from`. The copy is elsewhere, so its end cannot be known.
+**Fix:** It watches the output with inotify. If the file is deleted within 60 s after a reader opened or closed it, a write followed that reader's
+open or an overlapping one, and no copy is beside it, the feed stops and asks for `--resume-from`. The copy is elsewhere, so its end cannot be known.
 
 **Rejected:** Stopping after every deletion would end the documented `rm`. Rewriting the lines after the last read would repeat or lose some,
 because the kernel orders its events only after the data is visible, and does not say which process read.
 
+**A failed attempt:** The first version counted any later read as having seen the write. An independent test lost lines beside `tail -F`, with a deletion before the close, and with
+`tar --remove-files`, which reads only the length that the file had when it opened it.
+
 **Cost:** `wc -l` and then `rm` on a busy feed stop it too. Each feed needs one inotify instance. A reader on another machine, another reader's
 open between the copy and the deletion, and a kill of the feed in that interval hide the copy.
 
-**Tests:** `tests/cases/connectors/feed_loses_entries_in_move.py`, `deletion_stops_a_running_feed_only_if_a_reader_missed_a_write`.
+**Tests:** `tests/cases/connectors/feed_loses_entries_in_*.py`, `deletion_stops_a_running_feed_only_if_a_reader_missed_a_write`.

@@ -7,9 +7,12 @@
 **Cause:** Both the size and the timeout were fixed.
 
 **Fix:** The size falls to a quarter after a timeout, and doubles after a quick commit. The first fix never split a block, so one that took over
-15 s still stopped the sink. Such a block is now stored in parts. The cursor stays at its parent, and a new column `split_block` holds its hash,
+15 s still stopped the sink. Such a block is now stored in parts. The cursor stays at its parent, and `chain_head` also holds the block's own hash,
 so that a restore that replaces it is noticed.
 
-**Cost:** The table can then end inside a block, and a sink of 0.2.0 fails on the primary key there.
+**A failed attempt:** The first version kept the smaller size for later blocks, divided linked groups, and added a column for the hash. An independent
+test showed that after one long lock it committed half of a group, waited for every reader of the cursor, and needed the table's owner.
+
+**Cost:** The table can end inside a block, and a sink of 0.2.0 refuses such a cursor. One linked group that takes over 15 s still stops the sink.
 
 **Test:** `tests/cases/reports/sink_repeats_oversized_transaction.py`, `tests/test_tools_sink_parts.py`.

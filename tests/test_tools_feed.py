@@ -77,6 +77,8 @@ def test_from_now_survives_a_kill_before_its_first_entry_and_deletion(cluster, t
     feed = cluster.start_command(*arguments)
     for expected in [position, position + 1]:
         assert wait_until(lambda: read_positions(path), "the feed creates its file again", timeout=30) == [expected]
+        # The feed stops after a deletion if its write overlapped the last read.
+        assert read_positions(path) == [expected]
         path.unlink()
         make_payment(cluster)
     wait_until(lambda: read_positions(path), "the feed creates its file again", timeout=30)

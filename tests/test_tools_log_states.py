@@ -157,6 +157,7 @@ def test_followers_continue_if_only_empty_blocks_are_pruned(pruned_cluster, post
     cluster.run_command(*feed_arguments)
     assert json.loads((tmp_path / "stopped.jsonl").read_text())["position"] == position
     wait_until(lambda: feed.poll() or path.read_text().endswith("\n"), "the feed writes")
+    assert feed.poll() is None, feed.stderr.read()[-2000:]
     feed.kill()
     assert json.loads(path.read_text())["position"] == position
 

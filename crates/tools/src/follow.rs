@@ -119,15 +119,19 @@ async fn skip_pruned_blocks(
     next_height: u64,
     position: u64,
 ) -> Result<BlockStream, ReadError> {
-    if matches!(error, ReadError::Pruned { is_permanent: true, .. }) {
-        let header = find_oldest_header(reader).await?;
-        if header.first_position == position && header.height > next_height {
+    let ReadError::Pruned { message, is_permanent: true } = error else { return Err(error) };
+    // Nodes may prune between these queries. Only a verified later header shows that the entries are gone.
+    let is_permanent = match find_oldest_header(reader).await {
+        Ok(header) if header.height > next_height && header.first_position == position => {
             return Ok(
                 reader.resume_blocks(BlockCursor { height: header.height - 1, hash: header.parent_hash })
             );
         }
-    }
-    Err(error)
+        Ok(header) => header.height > next_height,
+        Err(ReadError::Pruned { .. }) => false,
+        Err(error) => return Err(error),
+    };
+    Err(ReadError::Pruned { message, is_permanent })
 }
 
 /// The value of `--from`.

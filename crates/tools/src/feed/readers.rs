@@ -16,28 +16,31 @@ use super::rotation::MAX_ROTATION_US;
 pub struct ReaderWatch {
     inotify: OwnedFd,
     open_count: usize,
-    /// Whether a write followed the last read of the last program that opened the file.
+    /// Whether a write followed the first of the latest overlapping opens. A later read proves nothing: it may be
+    /// another program's, and `tar` reads only the length that the file had when it opened it.
     has_unread_write: bool,
-    last_close_time: Option<Instant>,
+    /// Of an open or a close. A mover may delete the file before it closes it, and `tail -f` opens it only once.
+    last_use_time: Option<Instant>,
     has_incomplete_copy: bool,
 }
 
 impl ReaderWatch {
     pub fn new(path: &Path) -> io::Result<Self> {
         let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        // ACCESS only keeps the kernel from merging two opens or two closes.
         let reads = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::CLOSE;
         inotify::add_watch(&inotify, path, reads | WatchFlags::MODIFY | WatchFlags::ATTRIB)?;
         Ok(Self {
             inotify,
             open_count: 0,
             has_unread_write: false,
-            last_close_time: None,
+            last_use_time: None,
             has_incomplete_copy: false,
         })
     }
 
     /// Processes the queued events. Returns whether the file's attributes last changed, as they do in a deletion,
-    /// shortly after a program had read it without its last write.
+    /// shortly after a program had read it, possibly without its last write.
     pub fn detect_incomplete_copy(&mut self) -> io::Result<bool> {
         let mut buffer = [MaybeUninit::uninit(); 1024];
         let mut reader = inotify::Reader::new(&self.inotify, &mut buffer);
@@ -47,19 +50,16 @@ impl ReaderWatch {
                 event => event?.events(),
             };
             if events.contains(ReadFlags::OPEN) {
-                (self.open_count, self.has_unread_write) = (self.open_count + 1, false);
-            } else if events.contains(ReadFlags::ACCESS) {
-                // With several readers, this one may be `tail -f`.
-                self.has_unread_write &= self.open_count != 1;
+                self.has_unread_write &= self.open_count > 0;
+                (self.open_count, self.last_use_time) = (self.open_count + 1, Some(Instant::now()));
             } else if events.contains(ReadFlags::MODIFY) {
                 self.has_unread_write = true;
             } else if events.intersects(ReadFlags::CLOSE_NOWRITE | ReadFlags::CLOSE_WRITE) {
-                (self.open_count, self.last_close_time) =
+                (self.open_count, self.last_use_time) =
                     (self.open_count.saturating_sub(1), Some(Instant::now()));
             } else if events.contains(ReadFlags::ATTRIB) {
                 let is_recent = |time: Instant| time.elapsed() <= Duration::from_micros(MAX_ROTATION_US);
-                self.has_incomplete_copy =
-                    self.has_unread_write && self.last_close_time.is_some_and(is_recent);
+                self.has_incomplete_copy = self.has_unread_write && self.last_use_time.is_some_and(is_recent);
             }
         }
     }

@@ -227,13 +227,17 @@ fn deletion_stops_a_running_feed_only_if_a_reader_missed_a_write() {
         let end_position = 2 + u64::from(is_written);
         assert!(file.append_lines(format_lines(2..end_position).as_bytes(), end_position, BLOCK).unwrap());
         read_lines(&follower);
+        // A monitor's short read, and the end of a copy that stops at the file's earlier length.
+        drop(is_copied.then(|| fs::read(&fixture.path)));
+        read_lines(&copier);
         drop(copier);
         fs::remove_file(&fixture.path).unwrap();
         drop(follower);
         assert!(!file.append_lines(&[], end_position, BLOCK).unwrap());
         file.sync_files().unwrap();
         drop(file);
-        if is_copied && is_written {
+        // A follower that has just opened the file looks like a mover that deletes it before it closes it.
+        if (is_copied || has_follower) && is_written {
             fixture.assert_undecided("positions 0 to 2");
             fixture.resume_from = Some(2);
         }

@@ -83,7 +83,8 @@ pub struct TableCursor {
     pub block: BlockCursor,
     pub start_position: u64,
     pub end_position: u64,
-    /// The last block that was stored in parts. It is the next block if `end_position` is inside that.
+    /// The hash of the next block, if `end_position` is inside it. It follows the parent's in `chain_head`, because a
+    /// new column would need the table's owner and an exclusive lock.
     pub split_block_hash: Option<Hash>,
 }
 
@@ -167,13 +168,12 @@ impl Database {
 
     async fn read_cursor(&self, genesis_header: &Header) -> Result<TableCursor> {
         let Self { session, entry_table, cursor_table } = self;
-        // A cursor from before release 0.2.0 has no `start_position`, and only a split adds `split_block`.
+        // A cursor from before release 0.2.0 has no `start_position`.
         let statement = format!(
             "SELECT cluster_id, height, chain_head, end_position,
                     coalesce((SELECT max(position) + 1 FROM {entry_table}),
                              (to_jsonb(cursor_row) ->> 'start_position')::bigint, 0),
-                    coalesce((to_jsonb(cursor_row) ->> 'start_position')::bigint, 0),
-                    to_jsonb(cursor_row) ->> 'split_block'
+                    coalesce((to_jsonb(cursor_row) ->> 'start_position')::bigint, 0)
              FROM {cursor_table} AS cursor_row"
         );
         let rows = session.query_rows(&statement, &[]).await?;
@@ -192,15 +192,16 @@ impl Database {
             "the table {entry_table} ends at position {table_end}, but its cursor at {cursor_end}; \
              something else has changed it"
         );
+        let mut hashes = row.try_get::<_, &str>(2)?.split(' ');
         let block = BlockCursor {
             height: row.try_get::<_, i64>(1)?.try_into()?,
-            hash: row.try_get::<_, &str>(2)?.parse()?,
+            hash: hashes.next().unwrap_or_default().parse()?,
         };
         Ok(TableCursor {
             block,
             start_position: row.try_get::<_, i64>(5)?.try_into()?,
             end_position: cursor_end.try_into()?,
-            split_block_hash: row.try_get::<_, Option<&str>>(6)?.map(str::parse).transpose()?,
+            split_block_hash: hashes.next().map(str::parse).transpose()?,
         })
     }
 
@@ -223,22 +224,16 @@ impl Database {
             .zip(ENTRY_TYPES)
             .map(|(number, (sql_type, _))| format!("unnest((SELECT ${number}::{sql_type}[]))"));
         let (parent_height, parent_hash) = (first.get_height() - 1, first.get_header().parent_hash);
-        let mut assignments = format!("height = {}, chain_head = '{}'", last.get_height(), last.get_hash());
-        if positions.end < last.get_header().get_end_position() {
-            assignments = format!(
-                "height = {parent_height}, chain_head = '{parent_hash}', split_block = '{}'",
-                last.get_hash()
-            );
-            if positions.start == first.get_header().first_position {
-                let statement = format!("ALTER TABLE {cursor_table} ADD IF NOT EXISTS split_block text");
-                session.run_transaction(&statement, &[]).await?;
-            }
-        }
+        let assignments = if positions.end < last.get_header().get_end_position() {
+            format!("height = {parent_height}, chain_head = '{parent_hash} {}'", last.get_hash())
+        } else {
+            format!("height = {}, chain_head = '{}'", last.get_height(), last.get_hash())
+        };
         // The compare-and-swap also locks the cursor's row, so concurrent sinks take turns. A lower height with the
         // same position lacks only empty blocks, which may be pruned.
         let statement = format!(
             "WITH moved AS (UPDATE {cursor_table} SET {assignments}, end_position = {}
-                            WHERE (chain_head = '{parent_hash}' OR height < {parent_height}) AND end_position = {}
+                            WHERE (chain_head LIKE '{parent_hash}%' OR height < {parent_height}) AND end_position = {}
                             RETURNING 1),
                   stored AS (INSERT INTO {entry_table} ({}) SELECT {} FROM moved)
              SELECT FROM moved",

@@ -60,11 +60,7 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     let mut follower = Follower::new(&arguments.follow)?;
     let (mut has_connected, mut state) = (
         false,
-        SinkState {
-            from: arguments.from,
-            max_entry_count: MAX_TRANSACTION_ENTRIES,
-            max_part_entry_count: u64::MAX,
-        },
+        SinkState { from: arguments.from, max_entry_count: MAX_TRANSACTION_ENTRIES, slow_block: None },
     );
     loop {
         let result = async {
@@ -89,8 +85,8 @@ struct SinkState {
     from: Start,
     /// Of one transaction. It falls to a quarter after a timeout, and doubles after a quick commit.
     max_entry_count: u64,
-    /// The same for a part of one block. It is unlimited until a single block has timed out.
-    max_part_entry_count: u64,
+    /// The height of the last block that timed out alone, and the entry count of its parts.
+    slow_block: Option<(u64, u64)>,
 }
 
 impl SinkState {
@@ -105,21 +101,27 @@ impl SinkState {
             batch.blocks.last().context("a batch has no block")?.get_header().get_end_position();
         let entry_count = batch.blocks.iter().map(count_entries).sum::<u64>();
         loop {
-            let part_end = match &batch.blocks[..] {
-                [block] => find_part_end(block, position, self.max_part_entry_count),
+            let part_end = match (&batch.blocks[..], self.slow_block) {
+                ([block], Some((height, count))) if height == block.get_height() => {
+                    find_part_end(block, position, count)
+                }
                 _ => end_position,
             };
-            let (start_time, part_entry_count) = (Instant::now(), part_end - position);
+            let start_time = Instant::now();
             let result = database.append_rows(batch, position..part_end).await;
             if result.as_ref().is_err_and(is_timeout) {
                 self.max_entry_count = entry_count.min(self.max_entry_count).div_ceil(4);
-                if batch.blocks.len() == 1 && start_time.elapsed() >= SLOW_COMMIT_DURATION {
-                    self.max_part_entry_count = part_entry_count.div_ceil(4).max(1);
+                if let ([block], true) = (&batch.blocks[..], start_time.elapsed() >= SLOW_COMMIT_DURATION) {
+                    self.slow_block = Some((block.get_height(), (part_end - position).div_ceil(4)));
                 }
             } else if result.is_ok() && start_time.elapsed() < QUICK_COMMIT_DURATION {
-                self.max_part_entry_count = self.max_part_entry_count.max(2 * part_entry_count);
-                let max_entry_count = self.max_part_entry_count.min(MAX_TRANSACTION_ENTRIES);
-                self.max_entry_count = self.max_entry_count.max(2 * entry_count).min(max_entry_count);
+                let stored_count =
+                    if batch.blocks.len() == 1 { (part_end - position).max(1) } else { entry_count };
+                self.max_entry_count =
+                    (2 * stored_count).clamp(self.max_entry_count, MAX_TRANSACTION_ENTRIES);
+                self.slow_block
+                    .iter_mut()
+                    .for_each(|(_, count)| *count = (*count).max(2 * (part_end - position)));
             }
             if part_end == end_position || !matches!(result, Ok(true)) {
                 return result;
@@ -129,18 +131,15 @@ impl SinkState {
     }
 }
 
-/// Returns the end of the part of `block` that starts at `position`. It divides a linked group only if that alone has
-/// more than `max_entry_count` entries.
+/// Returns the end of the part of `block` that starts at `position`. It has whole linked groups, so more than
+/// `max_entry_count` entries if its first group does.
 fn find_part_end(block: &Block, position: u64, max_entry_count: u64) -> u64 {
-    let max_end = position.saturating_add(max_entry_count);
-    if max_end >= block.get_header().get_end_position() {
-        return block.get_header().get_end_position();
-    }
-    let entries = block.iter_logged_entries().filter(|logged| (position..max_end).contains(&logged.position));
-    entries
-        .filter(|logged| !logged.entry.operation.linked)
-        .last()
-        .map_or(max_end, |logged| logged.position + 1)
+    let last_members = block
+        .iter_logged_entries()
+        .filter(|logged| logged.position >= position && !logged.entry.operation.linked);
+    let mut group_ends = last_members.map(|logged| logged.position + 1);
+    let first_end = group_ends.next().unwrap_or(block.get_header().get_end_position());
+    group_ends.take_while(|end| end - position <= max_entry_count).last().unwrap_or(first_end)
 }
 
 async fn copy_log(

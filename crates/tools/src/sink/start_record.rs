@@ -24,7 +24,8 @@ struct StartRecord {
 
 pub struct StartFile {
     path: PathBuf,
-    /// PostgreSQL's timeline, which changes in each promotion. `None` if the server does not show it.
+    /// PostgreSQL's timeline, which changes in each promotion, and the server's start time, because two promoted
+    /// standbys can have one timeline number. `None` if the server does not show them.
     timeline: Option<String>,
 }
 
@@ -42,7 +43,7 @@ impl StartFile {
         let system =
             read_value("SELECT system_identifier FROM pg_control_system()").await?.unwrap_or_default();
         let schema = read_value("current_database() || '.' || current_schema()").await?.unwrap_or_default();
-        let timeline = read_value("left(pg_walfile_name(pg_current_wal_lsn()), 8)").await?;
+        let timeline = read_value("left(pg_walfile_name(pg_current_wal_lsn()), 8) || ' ' || extract(epoch FROM pg_postmaster_start_time())").await?;
         let digest = Sha256::digest(format!("{cluster_id} {system} {schema} {}", database.entry_table));
         let name = format!("{}.toml", const_hex::encode(&digest[..16]));
         Ok(Self { path: cluster_directory.join(DIRECTORY_NAME).join(name), timeline })
