@@ -8,8 +8,8 @@ archive's intact blocks. A backup without a usable state ended in the same way.
 **Cause.** `recover` assumed that a node's final height is reachable. A restored archive has blocks and no state.
 
 **Fix.** It now reads what each node holds, and refuses if a block is in no log and no node has a later state. It names the last executable height, and
-`restore --last-height` ends a copy there. A backup without `--allow-gaps` also fails if it would have no state.
+`restore --last-height` ends a copy there. A backup without `--allow-gaps` also fails if it would have no state. The test of this fix found that a stopped node's snapshot counted without its id window, which is checked now.
 
-**Cost.** One option. The blocks above the hole are lost, and stay on the disk as `.damaged` files. A stopped node's snapshot counts without a check of its id window.
+**Cost.** One option. The blocks above the hole are lost, and stay on the disk as `.damaged` files.
 
 **Tests.** The case `damaged_archive_stops_restored_cluster`, and `crates/storage/tests/storage/backup.rs`.

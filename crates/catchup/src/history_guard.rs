@@ -115,7 +115,7 @@ impl HistoryGuard {
         }
         let replaced_times_us = replica.chain.get_reader().list_replaced_times();
         let stated = self.poll.review_statement(peer, &replaced_times_us);
-        replica.stated_logs.lock().extend(stated.map(|it| (peer, (it.final_timestamp_us, it.log_start))));
+        replica.stated_logs.lock().extend(stated.map(|it| (peer, it.into())));
         if self.is_waiting() {
             self.next_assessment_us = 0;
         }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use attestlog_consensus::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message};
 use attestlog_ledger::{HeightPin, Ledger, SignerTable};
 use attestlog_storage::LogReader;
-use attestlog_types::holdings::LogStart;
+use attestlog_types::holdings::StatedLog;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{
     Block, Certificate, Committee, FinalityProof, Genesis, Membership, NodeIndex, Role, Vote,
@@ -29,8 +29,7 @@ pub struct Replica {
     /// Only a sequencer uses it.
     pub intake: Mutex<Intake>,
     pub trace_hook: TraceHook,
-    /// From each peer's last statement of holdings, which may have expired: its final timestamp, and its log's start.
-    pub stated_logs: Mutex<BTreeMap<NodeIndex, (u64, Option<LogStart>)>>,
+    pub stated_logs: Mutex<BTreeMap<NodeIndex, StatedLog>>,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
     pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
     /// The votes of the finality certificates that callers supplied most recently, newest first.

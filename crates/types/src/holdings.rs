@@ -54,6 +54,27 @@ pub struct LogStart {
     pub timestamp_us: u64,
 }
 
+/// What a node remembers of a peer's last [`Holdings`], also after that statement has expired.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StatedLog {
+    pub final_timestamp_us: u64,
+    /// The end of the latest recovery that the log has passed.
+    pub recovery_us: Option<u64>,
+    pub start: Option<LogStart>,
+}
+
+impl From<&Holdings> for StatedLog {
+    fn from(holdings: &Holdings) -> Self {
+        let Holdings { final_timestamp_us, log_start, .. } = *holdings;
+        let mut ends_us = holdings.replaced_times_us.iter().map(|times_us| *times_us.end());
+        Self {
+            final_timestamp_us,
+            recovery_us: ends_us.rfind(|end_us| *end_us < final_timestamp_us),
+            start: log_start,
+        }
+    }
+}
+
 /// Encodes only the fields up to `expired_height`, as releases up to 0.2.0 do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BasicHoldings(pub Holdings);

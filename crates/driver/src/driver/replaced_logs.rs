@@ -7,9 +7,12 @@
 //! A node of release 0.2.0 sends none, and a peer without a block of the new log relays what it hears. So once the log
 //! has passed a recovery, a peer's certificates count only after it has stated a final block that follows that recovery.
 
+use std::collections::BTreeMap;
+
 use attestlog_consensus::{Input, Message, Recipients, StallReason};
 use attestlog_replica::Replica;
-use attestlog_types::{FinalityProof, NodeIndex};
+use attestlog_types::holdings::StatedLog;
+use attestlog_types::{Committee, FinalityProof, NodeIndex};
 
 use super::Driver;
 use crate::{Host, PeerFrame};
@@ -24,6 +27,8 @@ pub(super) struct PeerLog {
     is_replaced: bool,
     /// Unverified.
     announced_head: Option<FinalityProof>,
+    /// False if its messages have only been relayed.
+    has_connected: bool,
     /// It has shown on this connection that it has missed no known recovery.
     is_current: bool,
     /// The monotonic second of the last comparison, and how many that second has had.
@@ -72,7 +77,31 @@ fn is_replaced_by(older: &FinalityProof, newer: &FinalityProof) -> bool {
         && (newer.header.height <= older.header.height || has_earlier_view)
 }
 
+/// Returns whether enough verifiers other than `node` know of no recovery after `timestamp_us`. A node that is emptied or
+/// restored knows of none itself, and has no header of an earlier release's node to compare with the others'.
+fn is_supported(
+    committee: &Committee,
+    node: NodeIndex,
+    stated_logs: &BTreeMap<NodeIndex, StatedLog>,
+    timestamp_us: u64,
+) -> bool {
+    let sum_stake = |has_later_recovery: bool| -> u64 {
+        let logs = stated_logs
+            .iter()
+            .filter(|(_, log)| (log.recovery_us >= Some(timestamp_us)) == has_later_recovery);
+        logs.map(|(peer, _)| committee.get_stake(*peer)).sum()
+    };
+    let stake = sum_stake(false);
+    !committee.is_blocking(sum_stake(true))
+        && (committee.is_blocking(stake) || committee.is_quorum(stake + committee.get_stake(node)))
+}
+
 impl Driver {
+    /// For a host whose connections do not begin with `create_head_frame`. No peer then has to show its log.
+    pub fn omit_head_announcements(self) -> Self {
+        Self { are_heads_announced: false, ..self }
+    }
+
     /// Returns the input that the core gets for `input`, if any.
     pub(super) fn filter_replaced_logs(&mut self, host: &mut impl Host, input: Input) -> Option<Input> {
         let is_forked =
@@ -84,8 +113,10 @@ impl Driver {
                 self.compare_head(host, *from, proof)
             }
             Input::Message { from, .. } if self.peer_logs.get(from).is_some_and(|it| it.is_replaced) => None,
-            Input::PeerDisconnected(peer) => {
-                self.peer_logs.entry(*peer).or_default().is_current = false;
+            Input::PeerConnected(peer) | Input::PeerDisconnected(peer) => {
+                let log = self.peer_logs.entry(*peer).or_default();
+                log.has_connected |= matches!(input, Input::PeerConnected(_));
+                log.is_current = false;
                 Some(input)
             }
             _ => Some(input),
@@ -95,15 +126,18 @@ impl Driver {
     /// Returns false for a message with certificates from a peer that may have missed a recovery.
     pub(super) fn accepts_certificates(&mut self, peer: NodeIndex, message: &Message) -> bool {
         let (replica, log) = (&self.replica, self.peer_logs.entry(peer).or_default());
-        if !log.is_current {
+        if !log.is_current && self.are_heads_announced {
+            let (stated_logs, own_us) = (replica.stated_logs.lock(), replica.chain.get_head().timestamp_us);
             let announced_us = log.announced_head.as_ref().map(|it| it.header.timestamp_us);
-            let stated_us = replica.stated_logs.lock().get(&peer).map(|(timestamp_us, _)| *timestamp_us);
-            let peer_us = stated_us.max(announced_us).unwrap_or(0);
-            let own_us = replica.chain.get_head().timestamp_us;
+            let peer_us =
+                stated_logs.get(&peer).map(|it| it.final_timestamp_us).max(announced_us).unwrap_or(0);
             let replaced_times_us = replica.chain.get_reader().list_replaced_times();
-            log.is_current = !replaced_times_us.iter().any(|it| (peer_us..own_us).contains(it.end()));
+            let is_earlier_release = log.has_connected && announced_us.is_none();
+            log.is_current = !replaced_times_us.iter().any(|it| (peer_us..own_us).contains(it.end()))
+                && (!is_earlier_release
+                    || is_supported(&self.membership.committee, replica.node, &stated_logs, peer_us));
         }
-        log.is_current || !has_certificates(message)
+        log.is_current || !self.are_heads_announced || !has_certificates(message)
     }
 
     /// This node's own boundaries may be replaced too, so they must not bound the epoch's heights.
@@ -195,6 +229,20 @@ impl Driver {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn peer_of_an_earlier_release_needs_verifiers_that_know_of_no_later_recovery() {
+        let committee = attestlog_types::testing::TestCluster::new(&[4, 2, 2, 2, 1, 1], 1, 1).committee;
+        let check_support = |node, recoveries_us: &[(NodeIndex, Option<u64>)]| {
+            let create_log = |&(peer, recovery_us)| (peer, StatedLog { recovery_us, ..StatedLog::default() });
+            is_supported(&committee, node, &recoveries_us.iter().map(create_log).collect(), 100)
+        };
+        assert!(!check_support(6, &[(5, None)]));
+        assert!(check_support(6, &[(0, Some(99)), (5, None), (1, Some(100))]));
+        assert!(!check_support(6, &[(0, Some(100)), (1, Some(100)), (2, None), (3, None), (5, None)]));
+        let committee = attestlog_types::testing::TestCluster::new(&[5, 2, 2], 1, 1).committee;
+        assert!(is_supported(&committee, 0, &[(1, StatedLog::default())].into(), 100));
+    }
 
     #[test]
     fn each_second_admits_a_limited_number_of_comparisons() {

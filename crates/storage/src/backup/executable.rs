@@ -12,7 +12,7 @@ use crate::file_system::Directory;
 use crate::maintenance::QUARANTINE_SUFFIX;
 use crate::manifest::CertifiedHeader;
 use crate::reader::LogReader;
-use crate::snapshot::compute_window_start_us;
+use crate::snapshot::{SnapshotStore, compute_window_start_us};
 
 /// Returns the heights whose state follows from `segments` and `snapshot`, or from the genesis without one. The range is
 /// empty if the snapshot's id window is not whole.
@@ -28,6 +28,23 @@ pub(super) fn find_executable_heights(
             && (run.first_height == 1 || run.first_timestamp_us <= start_us)
     });
     first_height..=run.map_or(0, |run| run.last_height)
+}
+
+impl LogReader {
+    /// Returns the height of the newest snapshot whose id window is whole, or 0.
+    pub fn find_loadable_height(&self) -> Result<u64> {
+        let (snapshots, ranges) = (SnapshotStore::new(self.log.clone(), usize::MAX), self.get_ranges());
+        let mut max_height = self.get_final_height();
+        while let Some(header) = snapshots.open_latest(max_height)?.map(|snapshot| *snapshot.get_header()) {
+            if header.height == 0
+                || !find_executable_heights(&self.log.genesis, &ranges, Some(&header)).is_empty()
+            {
+                return Ok(header.height);
+            }
+            max_height = header.height - 1;
+        }
+        Ok(0)
+    }
 }
 
 /// Ends `source` and its copy in `directory` at the last of `heights` that has a certificate, and returns that height.

@@ -331,6 +331,9 @@ fn whole_backup_needs_the_id_window_of_its_snapshot() {
     store.reader.record_discarded_height(197);
     run_maintenance(&store, 1).unwrap();
     assert_incomplete(copy_with(&disk, DATA_DIRECTORY, "/backup", Completeness::Whole), "id window");
+    assert_eq!(store.reader.find_loadable_height().unwrap(), 0);
+    import_blocks(&store, 150..=197).unwrap();
+    assert_eq!(store.reader.find_loadable_height().unwrap(), 200);
 }
 
 #[test]

@@ -37,8 +37,7 @@ impl Survey<'_> {
                         reachable_ranges.push(1..=report.final_height);
                         continue;
                     };
-                    let snapshot_height = (log.open_latest_snapshot())
-                        .map_or(report.final_height, |it| it.map_or(0, |it| it.get_header().height));
+                    let snapshot_height = log.find_loadable_height().unwrap_or(report.final_height);
                     reachable_ranges
                         .extend(log.read_holdings().held_ranges.into_iter().chain([1..=snapshot_height]));
                 }
