@@ -13,7 +13,8 @@ A peer gets 16 comparisons a second, since each may read the disk.
 **The first attempt** had only the first rule. The relay then replayed the new log, passed it, and still sent the replaced certificates.
 
 **The second attempt** left a gap that its independent test found: an emptied or restored node knew of no recovery, and had no header of the 0.2.0 node to compare. It now takes
-such a peer's certificates only once verifiers with a third of the stake have stated no later recovery.
+such a peer's certificates only once verifiers with a third of the stake have stated no later recovery. The same test found a verifier that was catching up at the disaster, with a replaced lock
+and only kept blocks. It now stops if the handshake replies of a quorum with later blocks all lie below its stored view, which one log never allows.
 
 **Rejected.** Choosing the view of `recover` from the elapsed time: views are skipped one by one at 50 ms, so a backup that is a day old would stop the log for over half an hour
 even with terms of 2 s, and failed views pass as fast as they are skipped. A jump needs a new vote, in which verifiers that were not recovered give up their views.
@@ -21,7 +22,7 @@ even with terms of 2 s, and failed views pass as fast as they are skipped. A jum
 **Cost.** In a cluster with a recorded pause, the certificates of a node that was emptied or runs 0.2.0 are dropped for up to 2 s after it has caught up.
 During an upgrade, a node that has just started waits about as long for the statements before it takes certificates from 0.2.0.
 
-**Still open.** A liar can state any header. Nodes that were not recovered themselves learn of the recovery up to 4 s after the log resumes. A verifier that stopped as a relay keeps the
-replaced lock on its disk, and must be emptied as its status says.
+**Still open.** A liar can state any header. Nodes that were not recovered themselves learn of the recovery up to 4 s after the log resumes.
 
 **Tests.** The cases `released_node_stops_restored_cluster`, which now waits until the nodes know of the recovery, and `emptied_peer_relays_replaced_certificate`.
+`crates/driver/src/driver/replaced_lock.rs` tests the stored lock.

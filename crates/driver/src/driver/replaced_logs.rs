@@ -113,6 +113,18 @@ impl Driver {
                 self.compare_head(host, *from, proof)
             }
             Input::Message { from, .. } if self.peer_logs.get(from).is_some_and(|it| it.is_replaced) => None,
+            Input::Message { from, message: Message::HandshakeReply(reply) } => {
+                let head = self.peer_logs.get(from).and_then(|it| it.announced_head.as_ref());
+                let (committee, node) = (&self.membership.committee, self.replica.node);
+                let peer = (*from, head.map_or(0, |it| it.header.timestamp_us));
+                let is_replaced =
+                    self.stored_lock_check.record_reply(committee, node, peer, &reply.certificates);
+                Some(if is_replaced {
+                    Input::ForkDetected { height: self.get_status().final_height }
+                } else {
+                    input
+                })
+            }
             Input::PeerConnected(peer) | Input::PeerDisconnected(peer) => {
                 let log = self.peer_logs.entry(*peer).or_default();
                 log.has_connected |= matches!(input, Input::PeerConnected(_));
