@@ -18,10 +18,14 @@ when only one observer has kept its disk since the recovery.
 
 **Cost.** Pruning reads the headers of version 2 once. Beyond 256 pauses the shortest are dropped.
 
-**Still open,** because no node holds anything that decides it. Each has a test that is expected to fail.
+**Still open.** Each has a test that is expected to fail.
 
 - A lone statement keeps blocks below a gap hidden while its node runs. The status names that node.
+- **This fix caused one:** if only nodes with less than a third of the stake know of a recovery, the others have pruned its blocks, and those nodes stop, a returning disk can be
+  confirmed. It needs the other verifiers to have lost their disks since. Before, a liar could hide any history for good and stop all pruning. A proof of two consecutive headers
+  with each range would decide both items, and is left to try.
 - Release 0.2.0 has also pruned the blocks around its recovery. `accept-loss` of the gap then confirms that log's blocks, and its archive below a hole counts.
 - The recovered cluster's time is behind even the first replaced block, or the returning node has pruned its blocks in the pause.
+  Storing the hash of the first new block with each pause is left to try.
 
 **Tests.** `crates/storage/tests/storage/retention/replaced_times.rs`, `crates/catchup/tests/catch_up/replaced_log.rs`. The testers' scripts for a repeated `recover` and a fast clock pass too.

@@ -122,4 +122,6 @@ def test_removed_segment_of_a_node_is_reported_as_invalid(start_local_cluster):
         wait_until(lambda count=segment_count: len(list(segment_directory.glob("*.segment"))) >= count, "sealing")
     cluster.run_command("cluster", "down")
     min(segment_directory.glob("*.segment")).unlink()
-    assert json.loads(cluster.try_command("audit", "--node", NODE, "--json").stdout)["failed_height"] == 1
+    result = cluster.try_command("audit", "--node", NODE, "--json")
+    assert "height 1: the block is missing" in result.stderr
+    assert json.loads(result.stdout)["failed_height"] == 1

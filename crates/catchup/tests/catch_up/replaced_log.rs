@@ -231,6 +231,24 @@ fn running_liar_does_not_keep_blocks_below_a_gap_hidden() {
     assert!(cluster.nodes[0].store.reader.read_block(1).is_ok(), "the liar hides the blocks");
 }
 
+/// Known limit: the times of one peer are not stored, because it may lie. A statement with a proof would decide.
+#[test]
+#[should_panic(expected = "the replaced block is served")]
+fn replaced_blocks_stay_hidden_after_the_only_node_that_knows_of_the_recovery_has_stopped() {
+    let (mut cluster, _) = create_forked_cluster(100);
+    let replaced_us = cluster.nodes[0].store.reader.get_final_header().timestamp_us;
+    cluster.nodes[1].store.maintenance.add_replaced_times([replaced_us..=replaced_us]).unwrap();
+    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.sync_state();
+    cluster.run_for(5 * SECOND_US);
+    let mut filter = create_pruned_filter(&cluster, 50);
+    cluster.filter = Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer != 1));
+    cluster.restart_node(0, CrashMode::DropUnsynced);
+    cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]);
+    cluster.run_for(5 * SECOND_US);
+    assert!(cluster.nodes[0].store.reader.read_block(8).is_err(), "the replaced block is served");
+}
+
 #[test]
 fn replaced_blocks_stay_hidden_if_the_new_log_began_before_the_last_of_them() {
     let cluster = create_cluster_with_statement(&[1, 2], |cluster| {

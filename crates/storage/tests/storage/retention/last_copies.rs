@@ -188,13 +188,13 @@ fn log_that_is_not_extended_or_has_a_fork_stays_out_of_the_archive() {
 #[test]
 #[should_panic(expected = "unconfirmed blocks are archived")]
 fn log_that_is_not_extended_stays_out_of_the_archive_on_a_full_disk() {
-    let disk = create_pruning_disk(Some("/archive"));
-    let store = disk.open_store().unwrap();
-    store.maintenance.delay_archiving();
-    write_snapshot(&store, 150).unwrap();
-    // A state sync does this when the disk is full.
-    store.maintenance.resume_archiving();
-    run_maintenance(&store, 2_000).unwrap();
+    let mut disk = create_pruning_disk(Some("/archive"));
+    write_snapshot(&disk.open_store().unwrap(), 150).unwrap();
+    // The start needs a journal file that is longer than the free space, in which the archive's copies fit.
+    let used_bytes: u64 = disk.file_system.list_all_files().iter().map(|(_, length)| length).sum();
+    disk.config.journal_file_bytes = (2 * used_bytes).next_multiple_of(4_096);
+    disk.file_system.set_capacity(Some(2 * used_bytes));
+    drop(disk.open_store());
     assert!(list_archived_files(&disk).is_empty(), "unconfirmed blocks are archived");
 }
 
