@@ -25,9 +25,8 @@ def restore_cluster(cluster, verifiers, backup_path):
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.run_command("restore", name, "--input", backup_path, host=name)
     cluster.start_servers(*cluster.sequencers)
-    wait_until(
-        lambda: all("height" in cluster.get_status(it) for it in cluster.sequencers), 60, "the sequencers listen"
-    )
+    for name in cluster.sequencers:
+        wait_until(lambda name=name: cluster.send_request(name, "/v1/status")[0] == 200, 60, f"{name} listens")
     for name in verifiers:
         cluster.run_command(
             "recover", name, "--accept-risk", "--last-view=40", "--without", ",".join(cluster.verifiers), host=name
