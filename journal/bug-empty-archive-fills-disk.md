@@ -13,7 +13,7 @@ That backfill runs at the speed of the archive, and stops while the archive fail
 
 **The case was replaced.** It failed once on a loaded machine with 17 MiB of segments, and its control reached 84 of the 90 MiB: the journal
 alone takes 48 to 80 MiB. It now limits the segments to the 42 MiB that the smallest journal left, and gives the journal its own space.
-They peak at 26 to 28 MiB, and at 94 on cf09303. It was not run with imports of 24 MB, which it may not catch.
+They peak at 26 to 28 MiB, and at 94 on cf09303. It also fails with whole imports, at 57 MiB.
 
 **Tests.** `tests/cases/storage/empty_archive_backfill_fills_disk.py`,
 `crates/storage/tests/storage/retention/last_copies.rs`.
