@@ -21,25 +21,27 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
-| After the log has stopped, a lying sequencer can date a payment with an old id up to 65 s early, across a cut-off. | `crates/simulator/tests/simulator/clocks.rs` |
+| After a restore, a node that lies, or that is the only one in reach, can serve old blocks of the replaced log to a new client. | `crates/client/tests/mock_cluster/restored_log.rs` |
+| A package misses a restore if its follower's last position is pruned, if the holder of the lost height is down, or if a server lies about a log that was dated ahead. | `clients/tests/test_python_continuity.py` |
+| A disk of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if no running node knows of the recovery. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
-| Liars and verifiers that rebooted during a clock step, if they are a quorum, can step the cluster's time again. | `crates/clock/tests/cluster.rs` |
-| An id that expires on its way leaves its linked neighbors `linked_failed` in the log. The request's own answer is right. | `clients/id_expires_before_its_block` |
-| A transfer without a key, within 500 ms after the gateway loses a permission, stays rejected. | `guards/permission_loss_rejects_unkeyed_id` |
+| Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
+| A token that leaves over 256 MiB of replies unread can get 500 for a request that was submitted. | `crates/api/src/reply_budget.rs` |
 
 ### Hangs and delays
 
 | Trigger and effect | Test |
 | --- | --- |
-| After a restore, a node that returns on its earlier disk stops the cluster if it runs 0.2.0 or lies. Move such disks aside first. | `operator/released_node_stops_restored_cluster` |
-| If the sequencers or over a third of the stake have links of 10 Mbit/s or less, a burst or one large request stops the log for a minute or more. | `stress/burst_stops_log_with_slow_minority`, `stress/one_large_request_stops_slow_links` |
-| If every verifier's syncs take 2 s, a block becomes final only about once a minute. | `stress/slow_syncs_stop_payments` |
-| With a block interval of 200 ms, three lying sequencers delay a payment by 6.3 s, and with a flooding client by over 10 s. | `crates/simulator/tests/simulator/attacks.rs` |
-| On links of 20 Mbit/s, a burst delays later payments by about 20 s. | `stress/k45_repeated_block_replies_stop_slow_network` |
-| With slow disks and a short id window, every id of one submitter can expire. | `stress/k46_every_id_of_a_submitter_expires` |
+| After a restore, a node that returns on its earlier disk stops the cluster if it lies, or runs 0.2.0 and returns within 4 s. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs` |
+| Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
 | Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
-| After most machines were paused for over 30 s, the cluster's time stays behind until `accept-clock`. | `crates/clock/tests/cluster.rs` |
-| A restarted gateway keeps a pruned id `pending` while any node is down. | `storage/restarted_gateway_keeps_pruned_id_pending` |
+| After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
+| A lying member keeps blocks below a gap hidden while it runs, and each liar can cost a download 500 ms. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/catchup/src/requests.rs` |
+| A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
+| If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
+| A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
+| Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
+| `audit --node` fails without a verdict if a segment file was removed. | `tests/test_tools_audit.py` |
 
 ### Without a test
 
@@ -49,39 +51,32 @@ Each is read from the code unless it says otherwise.
 
 **Restores**
 
-- A lying server can answer a new client's default read from the replaced log if that log was dated ahead, or before any verifier has the first new block.
-- A package's follower resumes by position, without an error, if its last delivered position is pruned or its only server says so. A read goes on while the only holder of its lost block is down.
-  A new client with only a verified height cannot notice a restore, nor can the child of a `fork` if a parent's thread held the headers' lock.
-- A recovery by 0.2.0, or on a machine whose clock is behind the replaced blocks, records no usable times. A returning disk or archive of the replaced log can then be confirmed.
-- A returning node can stop the cluster through a peer that has no block of the new log, if it reaches that peer first. Until it reaches a peer, its holdings count. If its disk is full, it archives before it learns of the fork.
-- A `recover` that is repeated with more nodes can leave kept blocks marked as replaced. They stay hidden, and none is lost. Seen on real processes.
-- One lying member can keep blocks below a gap hidden, or suspend the pruning of a node whose archive has a hole.
-- A backup whose snapshot or id window is damaged has no state, and cannot start a cluster alone.
-- `attestlog renew` does not ask the log about a receipt with current keys.
+- If a restore drops a change of over two thirds of the stake's keys, a running package's payments stay `pending`.
+- A verifier that has stopped on a replaced certificate stops the cluster again if it is restarted without an empty disk.
+- If an epoch changed above an archive's hole, `recover` needs two rounds of its advice. Seen on real processes. If the archive starts above the backup, `restore` may refuse the advised `--last-height`.
+- Twice, an observer did not backfill the blocks below an accepted loss within 75 s, although a peer held them. Seen on real processes; the cause is unknown.
+- After a recovery, replacing the only sequencer stalls writes for about 1 s. Seen on real processes. Above 100 nodes that may exceed 5 s.
+- No command audits only the retained blocks of a pruned backup.
 
 **Payments and reads**
 
-- A signing client that changes `key_namespace` pays its keys again.
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
-- A token that leaves many of its large replies unread gets 500 for a submitted request.
-- Beside 64 page readers or 100 resending backends, the payments' p99 was 23 to 171 ms, against a limit of 1.5 times 13 to 15. Only the full-scale test asserts it.
-- The cost of signed freshness rounds for packages' reads is not measured. An envelope that was sent before its token's revocation is resent after it.
-- Due holds are released at 110,000 a second, so over 1.1 million with one deadline stay open for over 10 s.
-- A verifier with a longer retention adds to a pruned history only if it answers within 1.1 s. A submission's `pending` does not name the awaited node.
+- The cost of signed freshness rounds for packages' reads is not measured.
+- A lying sequencer can include an operation that honest ones withhold for a missing permission. It is then `rejected`.
+- A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. A submission's `pending` does not name the awaited node.
+- `verify` and `renew` refuse a document over 32 MiB, which a lookup of many receipts may exceed.
 - A token of 0.1.0 is still sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
-- The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. A sequencer that follows the log and refuses every envelope keeps a gateway that reaches only it ready.
+- The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit.
 
 **Nodes and tools**
 
-- A verifier that the quorum needs took 36 to over 48 s to fetch 6 MB at 4 Mbit/s, because several peers sent the same blocks. Seen on real processes.
-- Any reply with data postpones a state sync's retransmission by 1 s, so a liar can delay it for 10 s if the other requests were lost.
-- If verifiers reboot with slow clocks while others are down, the log can wait until the clocks are corrected.
-- Syncs of over 1 s on between a third and two thirds of the stake stop the log.
-- With one archive and equal retentions, `history_at_risk` shows whenever the archive trails the pruning.
-- Moving a running feed's output to another file system can lose lines. A feed with a cursor of 0.2.0 repeated lines once beside an empty rotated file.
-- A sink with `--from now` that restarts after a failover has lost its table starts at the new present. One block that takes the database over 15 s is never split.
+- The log stops if verifiers that the quorum needs have syncs of over 1 s, those with a third of the stake do not, and a live sequencer lies or runs 0.2.0.
+- A download on a slow link from peers with under a third of the stake, or from 0.2.0, is still hedged and times out after 10 s.
+- A node that cannot seal grew by 3 MB/s at 90,000 transfers/s, and had not levelled off after 100 s. Seen on real processes.
+- With one archive, `history_at_risk` shows where snapshots are rarer than `retention`.
+- The feed cannot see a program that copies and later deletes its output on another machine, or across a kill of the feed.
+- One linked group that takes the database over 15 s stops the sink. With `--from now` and no writable, persistent `--dir`, or after a failover to a logical replica, a restart begins at the new present.
 - Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it.
-- Several checks of the simulator, the floods and the reads were relaxed after failing runs before 0.2.0, and are not restored.
 
 ## Unmet targets
 
@@ -107,7 +102,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 ## The 5 s bound
 
 - Without a block interval, searches reach 4.6 s. Most earlier ones found a new cause, so a longer one may exceed 5 s. None combines processor time with an outage of a quorum.
-- With a block interval and a flooding client, 3 of 8 seeds reach the timeout of 10 s, against at most 8.7 s before the fixes for slow links. That may be a regression.
+- With a block interval and a flooding client, 48 seeds took about 7 s and at most 8.8 s. One draft took the recorded strategy over 5 s in 2 of 52 seeds, so it passes with little margin.
 - The leader's predecessor can leave it blocks that count as evidence of censorship. A starved leader keeps its term, but is listed.
 - A leader that reports any envelope with old ids, even a final one, is not suspected for overrunning a short term. The verifiers still end the term. Read from the code.
 - It covers 27,000 transfers/s in payments of three, but 10,240/s with a signature on each. Above that load a strategy reaches 8.5 s.
@@ -120,11 +115,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Two promises are weaker than in 4fc387a, by design: a block's time has no bound of 4 s behind, and clock steps cover only new ids of the true time.
 - Liars can keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
   within 411 ms once it is needed ([adversaries.md](adversaries.md)).
-- A new verifier, or one without its `clock.toml`, has a whole step budget, and one that reboots during a step is not charged for it. If such verifiers and liars are a quorum, as in a cold start,
-  a second step of a quorum's wall clocks can exceed the limit.
+- In an epoch of protocol version 2, a new or rebooted verifier has a whole step budget, so a second step of a quorum's wall clocks can exceed the limit.
 - Each stalling source of a state sync costs 500 ms. Their order is secret, so the bound is statistical: at most 3.9 s in 45 cases with a small state. Liars can waste the attempt that uses the highest head.
 - A state sync's speed on real machines was not measured again with the new order of sources.
-- Seed 40004700 waited 4.6 s for a block before the longer terms, and was not traced.
 
 ## Intake
 
@@ -134,7 +127,6 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
   A stalled origin limits its backlog only by its speed of execution.
 - On real processes, harness seed 8205 (an overload with blocks of 16) left transfers pending at the drain timeout, as on `ef3ff86`. In seed 8304 (an overload with syncs of 60 ms) the rate fell
   from 2,000/s to between 350 and 1,300/s after a pause. The cause is unknown.
-- When queues are as long as the id window, one submitter's ids can all expire while another's pay. Seed 18005129 passes, but 1 of 400 variants of it has no receipt for 30 s.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.
@@ -150,9 +142,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The ledger does not check currencies. Clients and the gateway do.
 - Old command binaries pay nothing, but say that no sequencer was accepting envelopes, instead of naming their version.
 - The key filter and the remembered ids have no checksum, and execution does not check those of the indexes. Damaged memory can make one node miss an id or panic. Read from the code.
-- `audit --node` cannot tell a removed segment from an unfinished backfill. It fails and names the height.
 - A sink table that fell behind retention cannot continue.
-- A finished import with rejected rows is refused when it runs again after pruning.
 
 ## Stored proofs
 
@@ -167,8 +157,6 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The units' permissions are applied as directory modes, not through systemd.
 - `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
 - `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
-- A second reader found three recent tests weaker than they were. `clock/tests/cluster.rs` lost its scenario of a pause with two slow reboots, `last_copies.rs` its check of the
-  first height after the open, and `mock_cluster/history.rs` its paging and time limit with a silent verifier.
 - `test_read_isolation.py` and the test of successive wipes do not fail on 0.1.0 by the faults that they are meant to detect.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.

@@ -114,6 +114,8 @@ def test_verifier_killed_in_each_phase_finishes_later(cluster):
         cluster.wait_until_voting(name)
     cluster.stop_node(NODE, wipe=True, settings="[tuning]\nmax_replay_entries = 50000")
     cluster.wait_for_seconds_of_log(6)
+    # Each block costs a replay 100 entries, so a shorter log would need no download.
+    cluster.wait_for_status(VERIFIERS[0], lambda status: status["height"] > 600, "has over 600 blocks")
     for message in ["downloading the state height", "stored the state", "backfilling the log"]:
         count = cluster.read_output(NODE).count(message)
         cluster.start_node(NODE)
