@@ -101,18 +101,6 @@ impl Simulation {
         self.start_node(node, 0);
     }
 
-    /// Crashes the Byzantine sequencers for good, except `former_adversaries`.
-    pub(crate) fn remove_lying_sequencers(&mut self, former_adversaries: &[NodeIndex]) {
-        for process in &mut self.processes {
-            let (checker, node) = (&self.world.checker, process.machine.node);
-            let is_lying = checker.is_byzantine(node) && !former_adversaries.contains(&node);
-            if is_lying && checker.get_committee().is_sequencer(node) {
-                process.crash_node(&mut self.world, CrashMode::KeepUnsynced);
-                process.is_removed = true;
-            }
-        }
-    }
-
     pub fn pause_node(&mut self, node: NodeIndex, duration_us: u64) {
         let process = &mut self.processes[usize::from(node)];
         if process.runtime.is_some() {

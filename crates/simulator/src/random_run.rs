@@ -122,6 +122,7 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.max_execution_delay_us = choose(rng, &[100, 2_000, 10_000]);
     setup.max_sync_delay_us = choose(rng, &[100, 2_000, 20_000]);
     setup.submission_interval_us = choose(rng, &[30, 100, 100, 200]) * MILLISECOND;
+    setup.sends_early_ids = true;
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
     setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
@@ -228,8 +229,8 @@ impl RandomRun {
 
     fn run_phases(&mut self) -> Result<RunSummary, Violation> {
         self.inject_faults()?;
-        let former_adversaries = self.remove_faults();
-        let (resume_us, slowest_payment_us) = self.check_progress(&former_adversaries)?;
+        self.remove_faults();
+        let (resume_us, slowest_payment_us) = self.check_progress()?;
         let world = &self.simulation.world;
         Ok(RunSummary {
             digest: world.compute_digest(),
@@ -263,9 +264,8 @@ impl RandomRun {
         self.simulation.run_for(self.rng.random_range(0..max_interval_us))
     }
 
-    /// Adversaries stay active, except that one sequencer must be honest. Returns those that this makes honest.
-    fn remove_faults(&mut self) -> Vec<NodeIndex> {
-        let mut former_adversaries = Vec::new();
+    /// Adversaries stay active, except that one sequencer must be honest.
+    fn remove_faults(&mut self) {
         let simulation = &mut self.simulation;
         simulation.world.print_trace(format_args!("the faults end"));
         simulation.world.setup.backfill_delay_us = 0;
@@ -276,7 +276,6 @@ impl RandomRun {
                 config.nodes.iter().filter(|it| it.role == Role::Sequencer).map(|it| it.id).collect();
             if sequencers.iter().all(|node| simulation.world.checker.is_byzantine(*node)) {
                 simulation.replace_with_honest_node(sequencers[0]);
-                former_adversaries.push(sequencers[0]);
             }
         }
         for (index, process) in simulation.processes.iter_mut().enumerate() {
@@ -289,11 +288,10 @@ impl RandomRun {
             simulation.world.schedule_event(0, Event::Resume(index));
             simulation.world.schedule_event(0, Event::Start(index));
         }
-        former_adversaries
     }
 
     /// Returns `RunSummary::resume_us` and `RunSummary::slowest_payment_us`.
-    fn check_progress(&mut self, former_adversaries: &[NodeIndex]) -> Result<(u64, u64), Violation> {
+    fn check_progress(&mut self) -> Result<(u64, u64), Violation> {
         let simulation = &mut self.simulation;
         let (start_us, height) = (simulation.get_now_us(), simulation.get_certifiable_height());
         let first_index = simulation.get_payments().len();
@@ -308,7 +306,7 @@ impl RandomRun {
         simulation.wait_for_epoch_change(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_receipt(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_new_payments(RECOVERY_TIMEOUT_US)?;
-        check_honest_nodes(simulation, former_adversaries)?;
+        simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_resolution(RECOVERY_TIMEOUT_US)?;
         simulation.wait_for_backfill(RECOVERY_TIMEOUT_US)?;
         simulation.check_history();
@@ -506,30 +504,4 @@ impl RandomRun {
     fn reset_connections(&mut self, node: NodeIndex) {
         self.simulation.world.disconnect_process(node.into(), true);
     }
-}
-
-/// Requires that every honest node is ready, and every honest verifier votes, within `RECOVERY_TIMEOUT_US`.
-///
-/// While the only honest sequencer is listed for its earlier lies, liars lead, and they can leave out a verifier that
-/// their quorum does not need. They therefore crash before the last part of that time, once every node is ready.
-fn check_honest_nodes(
-    simulation: &mut Simulation,
-    former_adversaries: &[NodeIndex],
-) -> Result<(), Violation> {
-    const TAKEOVER_US: u64 = 5 * SECOND;
-    let is_listed = |it: &Simulation| former_adversaries.iter().any(|node| it.is_listed_for_lying(*node));
-    if !is_listed(simulation) {
-        return simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US);
-    }
-    let deadline_us = simulation.get_now_us() + RECOVERY_TIMEOUT_US;
-    match simulation.wait_for_honest_nodes(RECOVERY_TIMEOUT_US - TAKEOVER_US) {
-        Err(violation) if violation.kind == ViolationKind::NoProgress => {}
-        result => return result,
-    }
-    if is_listed(simulation) {
-        simulation.wait_for_members(deadline_us - simulation.get_now_us(), false)?;
-        simulation.world.record_coverage("liars left a verifier out");
-        simulation.remove_lying_sequencers(former_adversaries);
-    }
-    simulation.wait_for_honest_nodes(deadline_us - simulation.get_now_us())
 }

@@ -58,6 +58,8 @@ pub struct Setup {
     pub has_state_loader: bool,
     /// The mean time between two envelopes of the client.
     pub submission_interval_us: u64,
+    /// Whether some of the client's ids are ahead of their window. Those may never get a receipt.
+    pub sends_early_ids: bool,
     /// Backends that run the production submitter, beside that client. They are spread over the sites.
     pub submitter_count: usize,
     /// The mean time between two payments of each.
@@ -108,6 +110,7 @@ impl Setup {
             backfill_delay_us: 0,
             has_state_loader: false,
             submission_interval_us: 100 * MILLISECOND,
+            sends_early_ids: false,
             submitter_count: 0,
             payment_interval_us: 50 * MILLISECOND,
             traffic: None,

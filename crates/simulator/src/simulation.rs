@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use attestlog_consensus::{ComplaintReason, CoreStatus, Report};
+use attestlog_consensus::{CoreStatus, Report};
 use attestlog_storage::LogReader;
 use attestlog_types::{Genesis, Hash, NodeIndex, NodeList, Operation, TransferId, Vote, mock_signature};
 
@@ -160,13 +160,6 @@ impl Simulation {
             .filter(|process| self.world.checker.get_committee().is_member(process.machine.node))
     }
 
-    /// Returns whether some honest node skips `sequencer` as `Lying`.
-    pub fn is_listed_for_lying(&self, sequencer: NodeIndex) -> bool {
-        self.iter_honest_members().any(|process| {
-            process.machine.skipped_sequencers.get(&sequencer) == Some(&ComplaintReason::Lying)
-        })
-    }
-
     /// Starts or stops the client's random envelopes and the submitters' payments. Resending and reading continue.
     pub fn set_submitting(&mut self, is_submitting: bool) {
         (self.client.is_submitting, self.submitters.is_paying) = (is_submitting, is_submitting);
@@ -251,19 +244,14 @@ impl Simulation {
 
     /// Runs until every honest member is ready above the current height, and every honest verifier votes.
     pub fn wait_for_honest_nodes(&mut self, timeout_us: u64) -> Result<(), Violation> {
-        self.wait_for_members(timeout_us, true)
-    }
-
-    pub(crate) fn wait_for_members(&mut self, timeout_us: u64, needs_votes: bool) -> Result<(), Violation> {
         let (committee, height) = (self.world.checker.get_committee().clone(), self.get_certifiable_height());
         let mut waiting: Vec<_> = self.iter_honest_members().map(|process| process.machine.node).collect();
-        let goal = format!("every honest node to be ready{}", if needs_votes { " and to vote" } else { "" });
-        self.run_until(timeout_us, &goal, |simulation| {
+        self.run_until(timeout_us, "every honest node to be ready and to vote", |simulation| {
             waiting.retain(|node| {
                 let has_voted = simulation.world.checker.has_committed_above(*node, height);
                 let is_ready =
                     simulation.get_status(*node).is_some_and(|it| it.ready && it.final_height > height);
-                !is_ready || (needs_votes && committee.is_verifier(*node) && !has_voted)
+                !is_ready || (committee.is_verifier(*node) && !has_voted)
             });
             waiting.is_empty()
         })

@@ -2,6 +2,7 @@
 //!
 //! Every choice comes from the random bits of an operation's id, so the workload draws nothing from the seed's generator.
 
+use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{Action, Effect, FreezeDirection, KeyHash, Operation, OperationKind, ResultCode};
 
 use crate::world::World;
@@ -50,13 +51,17 @@ pub(crate) fn record_rule_coverage(world: &mut World, covered_height: &mut u64) 
         .map_while(|height| world.checker.chain.find_final_block(height)?.block.clone());
     let blocks: Vec<_> = blocks.collect();
     *covered_height += blocks.len() as u64;
-    for entry in blocks.iter().flat_map(|block| block.iter_entries()) {
+    for LoggedEntry { timestamp_us, entry, .. } in blocks.iter().flat_map(|block| block.iter_logged_entries())
+    {
         world.record_coverage(match (entry.operation.kind, entry.result, entry.effect) {
             (OperationKind::ExpireHold, ..) => "final expiry of a hold",
             (OperationKind::Capture, ResultCode::Committed, _) => "final capture",
             (OperationKind::Void, ResultCode::Committed, _) => "final void",
             (_, ResultCode::UnknownHold, _) => "final rejection of a resolved hold",
             (_, ResultCode::BalanceLimitExceeded, _) => "final rejection by a maximum",
+            (_, ResultCode::OutOfWindow, _) if entry.operation.id.get_time_ms() * 1000 > timestamp_us => {
+                "final id ahead of its window"
+            }
             (_, ResultCode::DuplicateKey, _) => "final retry of a key",
             (_, _, Some(Effect::Moved { amount })) if amount < entry.operation.amount => {
                 "final partial up_to"

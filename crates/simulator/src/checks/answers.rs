@@ -114,10 +114,11 @@ impl Checker {
                 format!("{id} is at position {position:?}, expected {expected:?}")
             })?;
         }
-        let committees = self.epochs.get_committees();
-        let is_valid =
-            answer.absence.iter().all(|absence| committees.iter().any(|it| absence.verify(it).is_ok()));
-        require(is_valid, || "no committee verifies the absence statement".into())
+        // A node may know of an epoch whose blocks it lacks, but must not sign with a key that its own head has retired.
+        let epoch = self.chain.find_final_block(height).ok_or("the height is not final")?.get_header().epoch;
+        let committees = || self.epochs.get_committees().iter().filter(|committee| committee.epoch >= epoch);
+        let is_valid = answer.absence.iter().all(|absence| committees().any(|it| absence.verify(it).is_ok()));
+        require(is_valid, || format!("no committee from epoch {epoch} on verifies the absence statement"))
     }
 
     /// The final chain only grows, so a receipt that is on it can be neither lost nor moved.

@@ -100,27 +100,35 @@ fn state_sync_resumes_soon_after_its_requests_were_lost() {
     }
 }
 
-/// It follows the log by replay, and each fetch delay leaves it a backlog above the tiny threshold.
-#[test]
-fn node_that_gets_no_proposals_does_not_repeat_its_state_sync() {
-    const OBSERVER: NodeIndex = 6;
+/// `node` follows the log by replay, and each fetch delay leaves it a backlog above the tiny threshold.
+fn check_node_without_proposals(node: NodeIndex) {
     let is_syncing = |it: &Simulation| {
-        it.get_status(OBSERVER).is_some_and(|it| matches!(it.stall_reason, Some(StallReason::StateSync(_))))
+        it.get_status(node).is_some_and(|it| matches!(it.stall_reason, Some(StallReason::StateSync(_))))
     };
     let mut setup = create_setup(1, &[1; 4], 12);
     (setup.submitter_count, setup.payment_interval_us) = (2, 10 * MILLISECOND);
     (setup.observer_count, setup.core.term_us) = (1, 3_600 * SECOND);
     let mut simulation = start_cluster(setup);
-    let leader = simulation.get_status(OBSERVER).unwrap().sequencer;
-    simulation.block_link(leader, OBSERVER);
-    simulation.pause_node(OBSERVER, 2 * SECOND);
+    let leader = simulation.get_status(node).unwrap().sequencer;
+    simulation.block_link(leader, node);
+    simulation.pause_node(node, 2 * SECOND);
     simulation.run_until(TIMEOUT_US, "the state sync to begin", is_syncing).unwrap();
     simulation.run_for(3 * SECOND).unwrap();
     for _ in 0..300 {
         simulation.run_for(10 * MILLISECOND).unwrap();
         assert!(!is_syncing(&simulation));
     }
-    assert!(simulation.get_status(OBSERVER).unwrap().final_height + 200 > simulation.get_published_height());
+    assert!(simulation.get_status(node).unwrap().final_height + 200 > simulation.get_published_height());
+}
+
+#[test]
+fn observer_that_gets_no_proposals_does_not_repeat_its_state_sync() {
+    check_node_without_proposals(6);
+}
+
+#[test]
+fn verifier_that_gets_no_proposals_does_not_repeat_its_state_sync() {
+    check_node_without_proposals(NODE);
 }
 
 /// Found by seed 26073350.

@@ -74,16 +74,55 @@ fn overload_of_single_signatures_keeps_the_rate_and_lists_nobody() {
     check_overload(CostModel::new(50, 50), 75);
 }
 
+/// Returns the final rate with the default limits, on nodes that have the costs of `model`.
+fn measure_slow_rate(seed: u64, model: CostModel, pauses_verifiers: bool) -> u64 {
+    let setup =
+        Setup { cost_model: Some(model), ..create_overload_setup(seed, CostModel::new(100, 10), 1_600) };
+    run_overload(setup, 24 * SECOND, pauses_verifiers).unwrap().final_rate
+}
+
+fn measure_rate(seed: u64, slowdown: u64, pauses_verifiers: bool) -> u64 {
+    measure_slow_rate(seed, CostModel::new(100 * slowdown, 10 * slowdown), pauses_verifiers)
+}
+
+/// Nodes five times slower keep 700 transfers a second after a pause, so slower ones must keep as much in proportion.
+fn check_proportional_rate(slowdown: u64) {
+    for seed in 0..12 {
+        let rate = measure_rate(seed, slowdown, true);
+        assert!(rate * slowdown >= 700 * 5, "seed {seed}: the rate falls to {rate}");
+    }
+}
+
+/// Known issue: they keep 310 to 420 of 500.
+#[test]
+#[should_panic(expected = "the rate falls")]
+fn overload_of_nodes_seven_times_slower_keeps_the_rate() {
+    check_proportional_rate(7);
+}
+
+/// Known issue: they keep about 150 of 350.
+#[test]
+#[should_panic(expected = "the rate falls")]
+fn overload_of_nodes_ten_times_slower_keeps_the_rate() {
+    check_proportional_rate(10);
+}
+
+/// Known issue: the cluster carries 600 transfers a second, and keeps 40 to 250 of them in an overload.
+#[test]
+#[should_panic(expected = "the rate falls")]
+fn overload_of_nodes_that_receive_slowly_keeps_the_rate() {
+    let mut model = CostModel::new(100, 10);
+    model.receiving.operation_ns *= 30;
+    model.receiving.envelope_ns *= 30;
+    for seed in 0..12 {
+        let rate = measure_slow_rate(seed, model, false);
+        assert!(rate * 10 >= 600 * 9, "seed {seed}: the rate falls to {rate}");
+    }
+}
+
+/// The nodes need over 1 s for the largest window.
 #[test]
 fn pause_during_an_overload_of_slow_nodes_keeps_the_rate() {
-    // The default limits, on nodes that need over 1 s for the largest window.
-    let measure_rate = |seed, slowdown: u64, pauses_verifiers| {
-        let setup = Setup {
-            cost_model: Some(CostModel::new(100 * slowdown, 10 * slowdown)),
-            ..create_overload_setup(seed, CostModel::new(100, 10), 1_600)
-        };
-        run_overload(setup, 24 * SECOND, pauses_verifiers).unwrap().final_rate
-    };
     for seed in 0..2 {
         let [steady_rate, rate] = [false, true].map(|pauses| measure_rate(seed, 5, pauses));
         // The pause itself takes 5% of the time.
