@@ -19,6 +19,8 @@ from harness.cluster import GATEWAY, wait_until
 RATE, LOG_SECONDS, LOAD_SECONDS = (25_000, 120, 20) if IS_FULL_SCALE else (1_000, 4, 2)
 VERIFIERS = [f"verifier-{index}" for index in range(4)]
 MAX_VERIFIER_GROWTH_BYTES = 768 << 20
+# Also applies to the loads that are expected to exceed the relative limit.
+MAX_KNOWN_P99_MS = 250
 
 
 class DelayedPaymentsError(AssertionError):
@@ -86,7 +88,7 @@ def check_payments_beside(cluster, server, client_count, client, *arguments):
         cores = measure_cores(cluster)
         print(f"p99 {p99_ms} ms against {cluster.healthy_p99_ms}, {growth_bytes / 1e6:.0f} MB, {cores:.2f} cores after")
         print({name: count // LOAD_SECONDS for name, count in counts.items()}, "a second")
-        assert cores < 0.1
+        assert cores < 0.1 and p99_ms <= MAX_KNOWN_P99_MS
         if p99_ms > 1.5 * cluster.healthy_p99_ms:
             raise DelayedPaymentsError(f"the p99 is {p99_ms} ms, and {cluster.healthy_p99_ms} ms without the reads")
 

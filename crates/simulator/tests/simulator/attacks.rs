@@ -381,3 +381,18 @@ fn three_liars_with_a_flooding_client_keep_the_bound_with_a_block_interval_of_20
         require_max_delay(Attack { seed, duration_us: 12 * SECOND, ..attack }, RESUME_TIMEOUT_US);
     }
 }
+
+/// Known issue: about two seeds in three take 5.5 to 7.2 s. Without the flood, seed 3 takes 4 s.
+#[test]
+#[should_panic(expected = "achieved")]
+fn three_liars_with_a_flooding_client_keep_the_bound_across_sites() {
+    let strategy = "first_proposal=90 proposal_targets=blocking_set omits_bodies=yes lock_delay=never \
+        handover_delay=290 certificate_targets=blocking_set reply_delay=480 false_term_ending=yes \
+        false_proposals=yes heartbeat_claim=ahead padding=continuous victim_ratio=256 \
+        overdue_delay=never false_reports=forged batch_delay=never equivocates_batches=yes \
+        stream_flood=valid client_flood=no_backlog verifier_behavior=ExtremeValues vote_delay=never \
+        timeout_delay=950 false_relays=yes";
+    for seed in 1..=32 {
+        require_max_delay(Attack { seed, has_sites: true, ..create_attack(3, strategy) }, RESUME_TIMEOUT_US);
+    }
+}
