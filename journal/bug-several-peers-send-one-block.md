@@ -13,4 +13,8 @@ Its replies are now announced too, and no request ages while a slow link is busy
 **Cost.** Two new messages. Peers of 0.2.0 send none, and are asked as often as before. Until the link is known to be slow, the first block can still come once from each peer.
 In one real run at 4 Mbit/s the log resumed after 18 s, and before the fix not within 50 s.
 
-**Tests.** `needed_verifier_on_a_slow_link_fetches_few_blocks_twice`, `needed_verifier_on_a_slow_link_completes_a_state_sync`, and the unit tests in `crates/types/src/transfers.rs`.
+**A regression**, found by the independent test of this fix: after a cut-off of 4 s during a replay, payments waited for up to 57 s. The senders had closed their lanes and lost the announced replies, while their idle
+Control connections survived. Any closed connection now cancels every announcement, and the sequencers' connections close in such an outage. A cut between verifiers alone can still cost 10 s.
+The exact signal would be the bytes of a partial frame, which the network does not report.
+
+**Tests.** `any_disconnection_ends_the_wait_for_announced_replies`, the case `stress/lost_announced_reply_blocks_replay`, `needed_verifier_on_a_slow_link_fetches_few_blocks_twice`, `needed_verifier_on_a_slow_link_completes_a_state_sync`, and the unit tests in `crates/types/src/transfers.rs`.

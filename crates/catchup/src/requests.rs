@@ -278,7 +278,7 @@ impl Requests {
     }
 
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
-        self.transfers.forget_peer(peer);
+        self.transfers.forget_all_peers();
         if self.committee.is_member(peer) {
             self.suspend_peer(peer, UNREACHABLE_DELAY_US);
         }
@@ -382,7 +382,7 @@ mod tests {
 
     #[test]
     fn only_announcements_of_a_blocking_set_delay_the_timers_and_only_until_their_timeout() {
-        for (announcing_count, expected_seconds) in [(10, 10), (11, 25)] {
+        for (announcing_count, expected_seconds) in [(10, 10), (11, 19)] {
             let (mut requests, request) = (create_requests(), SyncRequest::Chunk { height: 9, index: 0 });
             (0..announcing_count).for_each(|peer| requests.send_request(peer, request));
             (0..announcing_count).for_each(|peer| requests.record_announcement(peer, request, 1_000_000));
@@ -393,6 +393,19 @@ mod tests {
             };
             assert_eq!((1..100).find(have_expired), Some(expected_seconds));
         }
+    }
+
+    #[test]
+    fn any_disconnection_ends_the_wait_for_announced_replies() {
+        let (mut requests, request) = (create_requests(), SyncRequest::Chunk { height: 9, index: 0 });
+        for peer in 0..11 {
+            requests.send_request(peer, request);
+            requests.record_announcement(peer, request, 1_000_000);
+        }
+        requests.set_time(3_000_000);
+        requests.record_disconnection(30);
+        requests.set_time(4_000_000);
+        assert!(requests.iter_requests().all(|(_, age_us)| age_us == 1_000_000));
     }
 
     #[test]

@@ -16,7 +16,9 @@ pub const PROMPT_TRANSIT_US: u64 = 400_000;
 const FAST_LINK_FACTOR: u64 = 20;
 /// A transfer is lost once it has taken as long as this many that share the slowest supported link.
 const MAX_SHARING_COUNT: u64 = 8;
-/// Limits that time, and the age of a late transfer that still counts.
+/// It is lost after this long too, unless the last one took half as long. Its lane can close without a notice.
+const MIN_TIMEOUT_LIMIT_US: u64 = 10_000_000;
+/// Limits both times, and the age of a late transfer that still counts.
 const MAX_AGE_US: u64 = 60_000_000;
 /// A late transfer marks the link as slow for twice its duration, and at most for this long.
 const MAX_SLOW_US: u64 = 10_000_000;
@@ -28,6 +30,7 @@ struct Transfer<K> {
     start_us: u64,
     /// On the slowest supported link.
     max_transit_us: u64,
+    deadline_us: u64,
 }
 
 #[derive(Debug)]
@@ -46,18 +49,18 @@ pub struct Transfers<K> {
     sources: BTreeMap<NodeIndex, Source<K>>,
     /// Until then, `Source::late_us` counts.
     slow_end_us: u64,
+    last_transit_us: u64,
 }
 
 impl<K> Source<K> {
     fn iter_transfers(&self, now_us: u64) -> impl Iterator<Item = &Transfer<K>> {
-        let get_timeout_us = |it: &Transfer<K>| MAX_AGE_US.min(MAX_SHARING_COUNT * it.max_transit_us);
-        self.transfers.iter().filter(move |it| now_us < it.start_us + get_timeout_us(it))
+        self.transfers.iter().filter(move |it| now_us < it.deadline_us)
     }
 }
 
 impl<K> Default for Transfers<K> {
     fn default() -> Self {
-        Self { sources: BTreeMap::new(), slow_end_us: 0 }
+        Self { sources: BTreeMap::new(), slow_end_us: 0, last_transit_us: 0 }
     }
 }
 
@@ -71,11 +74,19 @@ impl<K: PartialEq> Transfers<K> {
         self.sources.remove(&peer);
     }
 
+    /// Call it when any connection has closed. An outage of this node's link also loses the replies of the peers whose
+    /// idle Control connections survive it.
+    pub fn forget_all_peers(&mut self) {
+        *self = Self::default();
+    }
+
     pub fn record_announcement(&mut self, peer: NodeIndex, key: K, byte_count: u32, now_us: u64) {
+        let limit_us = (2 * self.last_transit_us).clamp(MIN_TIMEOUT_LIMIT_US, MAX_AGE_US);
         let source = self.get_source(peer);
         if source.early_reply.take().is_none_or(|reply| reply != key) {
             let max_transit_us = get_max_transit_us(byte_count as usize);
-            source.transfers.push(Transfer { key, start_us: now_us, max_transit_us });
+            let deadline_us = now_us + limit_us.min(MAX_SHARING_COUNT * max_transit_us);
+            source.transfers.push(Transfer { key, start_us: now_us, max_transit_us, deadline_us });
             source.transfers.drain(..source.transfers.len().saturating_sub(MAX_TRANSFERS_PER_PEER));
         }
     }
@@ -89,6 +100,7 @@ impl<K: PartialEq> Transfers<K> {
         };
         let transit_us = now_us - transfer.start_us;
         source.late_us = (transit_us > PROMPT_TRANSIT_US).then_some(now_us);
+        self.last_transit_us = transit_us;
         if transit_us > PROMPT_TRANSIT_US {
             self.slow_end_us = self.slow_end_us.max(now_us + MAX_SLOW_US.min(2 * transit_us));
         } else if FAST_LINK_FACTOR * transit_us < transfer.max_transit_us {

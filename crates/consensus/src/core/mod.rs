@@ -174,7 +174,7 @@ impl Core {
             Input::PeerConnected(peer) if self.context.is_peer(peer) => self.handle_connection(peer),
             Input::PeerDisconnected(peer) if self.context.is_peer(peer) => {
                 self.context.peers.record_disconnection(peer);
-                self.context.transfers.forget_peer(peer);
+                self.context.transfers.forget_all_peers();
                 self.replay.cancel_request(peer);
             }
             Input::Message { .. } | Input::PeerConnected(_) | Input::PeerDisconnected(_) | Input::Tick => {}
@@ -202,7 +202,7 @@ impl Core {
         let is_to_sequencer = context.role == Role::Sequencer && context.committee.is_verifier(from);
         if let Some(reply) = message.create_announcement() {
             let transit_us = context.transfers.record_reply(from, reply, context.clock.get_now_us());
-            self.replay.adapt_range_bytes(context, reply.byte_count as usize, transit_us);
+            self.replay.adapt_range_bytes(context.is_link_slow(), reply.byte_count as usize, transit_us);
         }
         match message {
             Message::Proposal { proposal, block } => self.handle_proposal(proposal, block),

@@ -110,10 +110,10 @@ impl Replay {
     }
 
     /// A reply with blocks of `byte_count` bytes has taken `transit_us`.
-    pub fn adapt_range_bytes(&mut self, context: &Context, byte_count: usize, transit_us: u64) {
+    pub fn adapt_range_bytes(&mut self, is_link_slow: bool, byte_count: usize, transit_us: u64) {
         if transit_us <= PROMPT_TRANSIT_US {
             self.range_bytes = self.range_bytes.max(MAX_FINAL_BLOCKS_BYTES.min(2 * byte_count));
-        } else if transit_us > MAX_RANGE_TRANSIT_US && context.is_link_slow() {
+        } else if transit_us > MAX_RANGE_TRANSIT_US && is_link_slow {
             self.range_bytes = MIN_RANGE_BYTES.max(self.range_bytes / 2);
         }
     }
@@ -509,5 +509,21 @@ impl Core {
             .verify_certificate(&mut self.context, certificate)
             .inspect(|verified| self.adopt_certificate(verified))
             .is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_slow_link_shortens_the_ranges_and_a_prompt_reply_doubles_them() {
+        let mut replay = Replay::new(0);
+        let replies = [(false, 9_000_000), (true, 2_000_000), (false, 100_000), (true, 500_000)];
+        let range_bytes = replies.map(|(is_link_slow, transit_us)| {
+            replay.adapt_range_bytes(is_link_slow, replay.range_bytes, transit_us);
+            replay.range_bytes
+        });
+        assert_eq!(range_bytes, [256 << 10, 128 << 10, 256 << 10, 256 << 10]);
     }
 }

@@ -24,11 +24,23 @@ fn create_link(megabits_per_second: u64) -> Uplink {
 /// Offers 60,000 transfers a second for 3 s, and one more after `drain_us`.
 /// Only the sequencers' links are slow unless `limits_verifiers`.
 fn check_burst(verifier_count: NodeIndex, megabits_per_second: u64, limits_verifiers: bool, drain_us: u64) {
+    for version in [None, Some(get_latest_version())] {
+        check_burst_at_version(version, verifier_count, megabits_per_second, limits_verifiers, drain_us);
+    }
+}
+
+fn check_burst_at_version(
+    protocol_version: Option<u16>,
+    verifier_count: NodeIndex,
+    megabits_per_second: u64,
+    limits_verifiers: bool,
+    drain_us: u64,
+) {
     let mut setup = Setup {
         traffic: Some(Traffic { transfers_per_second: 60_000, max_envelope_operations: 2048 }),
         submitter_count: 3,
         snapshot_interval_entries: u64::MAX,
-        protocol_version: Some(get_latest_version()),
+        protocol_version,
         ..Setup::new(1, &vec![1; verifier_count.into()], 4)
     };
     setup.tuning.dissemination.method = DisseminationMethod::Stripes;
