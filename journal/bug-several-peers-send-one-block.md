@@ -17,4 +17,7 @@ In one real run at 4 Mbit/s the log resumed after 18 s, and before the fix not w
 Control connections survived. Any closed connection now cancels every announcement, and the sequencers' connections close in such an outage. A cut between verifiers alone can still cost 10 s.
 The exact signal would be the bytes of a partial frame, which the network does not report.
 
+**What remains.** Of five real state syncs at 4 Mbit/s, three let the log resume after 14 to 25 s, and two did not within 50 s. In the one whose log was read, the state had one source,
+and the download of the id window restarted every 15 s. Probably the timeouts applied because less than a third of the stake was sending. No test shows it.
+
 **Tests.** `any_disconnection_ends_the_wait_for_announced_replies`, the case `stress/lost_announced_reply_blocks_replay`, `needed_verifier_on_a_slow_link_fetches_few_blocks_twice`, `needed_verifier_on_a_slow_link_completes_a_state_sync`, and the unit tests in `crates/types/src/transfers.rs`.
