@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-pub(crate) use epochs::send_single_query;
+pub(crate) use epochs::{has_current_signers, send_single_query};
 
 use crate::finality_verifier::FinalityVerifier;
 use crate::reader::Connections;

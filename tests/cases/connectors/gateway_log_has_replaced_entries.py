@@ -21,6 +21,8 @@ def find_faults():
                 send_request(status["gateway_url"], "/v1/log?from=0", status["token"])[1] for _ in range(READ_COUNT)
             ]
             amounts = [[entry["amount"] for entry in page.get("entries", [])] for page in pages]
+            if not any(amounts):
+                return [f"after start {start_index}, no page has an entry"]
             if wrong_count := sum(str(LOST_AMOUNT) in page for page in amounts):
                 return [f"after start {start_index}, {wrong_count} of {READ_COUNT} pages have the dropped payment"]
             run_command("cluster", "stop", "gateway", "--grace-period=1s")

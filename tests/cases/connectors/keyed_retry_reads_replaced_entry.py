@@ -22,6 +22,8 @@ def find_faults():
         expected_id = json.loads(run_command(*command).stdout)["id"]
         results = [json.loads(run_command(*command, check=False).stdout or "{}") for _ in range(RETRY_COUNT)]
     final_results = [result for result in results if result.get("status") not in (None, "pending")]
+    if not final_results:
+        return ["no retry was answered"]
     counts = Counter(result["status"] for result in final_results if result["id"] != expected_id)
     return [f"{count} of {RETRY_COUNT} retries are {status} under another id" for status, count in counts.items()]
 

@@ -25,6 +25,8 @@ def find_faults():
             run_command("cutoff", f"height:{lost_payment['height']}", check=False).stdout for _ in range(RUN_COUNT)
         ]
     faults = [f"{wrong_count} of {RUN_COUNT} new feeds printed the dropped payment"] if wrong_count else []
+    if not (any(outputs) and any(cutoffs) and any(audit.returncode == 0 for audit in audits)):
+        faults.append("a command failed in every run")
     if len(set(filter(None, cutoffs))) > 1:
         faults.append(f"`cutoff` gave two different blocks for height {lost_payment['height']}")
     return faults + ([f"{len(verdicts)} of {RUN_COUNT} audits said {verdicts[0]!r}"] if verdicts else [])

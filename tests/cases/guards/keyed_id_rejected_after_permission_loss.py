@@ -27,8 +27,8 @@ def find_faults():
             result = cluster.send_request("/v1/transfers", body)[1]["results"][0]
             lookup = cluster.send_request(f"/v1/transfers/{transfer['id']}")[1]
             print(first_reply.result()[0], result["status"], lookup["status"], lookup.get("reason"))
-            if result["status"] == "committed" and lookup["status"] == "rejected":
-                faults.append(f"the request is committed, but its id looks up as rejected: {lookup['reason']}")
+            if result["status"] != "committed" or lookup["status"] == "rejected":
+                faults.append(f"the request is {result['status']}, and its id looks up as {lookup['status']}")
     return faults
 
 

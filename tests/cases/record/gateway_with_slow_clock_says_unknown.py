@@ -35,6 +35,8 @@ def find_faults():
                 cluster.start_processes(cluster.nodes)
             time.sleep(0.1)
         results = [future.result() for future in futures]
+        wait_until(lambda: submit_payment(0)[0] in ("committed", "unknown"), 60, "the first payment has an answer")
+        results.append(submit_payment(0))
     print({result: results.count(result) for result in results})
     unknown_count = sum(status == "unknown" for status, _, _ in results)
     return [f"{unknown_count} new keyed payments are unknown"] if unknown_count else []

@@ -7,7 +7,7 @@ use attestlog_network::{ClientConnection, ConnectError, connect_client};
 use attestlog_types::epoch::{Checkpoint, EpochChain, EpochProof, Member};
 use attestlog_types::token::is_version_1_token;
 use attestlog_types::wire::{Answer, ClientRequest, Query, QueryReply, ServerMessage, encode_frame};
-use attestlog_types::{Committee, Hash, NodeIndex, PublicKey, VerifyError};
+use attestlog_types::{Committee, FinalityProof, Hash, NodeIndex, PublicKey, VerifyError};
 use futures_util::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -52,15 +52,19 @@ impl Cluster {
     /// Verifies and adopts `proofs`. An error keeps those before the invalid one.
     pub fn add_epoch_proofs(&self, proofs: Vec<Arc<EpochProof>>) -> Result<(), VerifyError> {
         let mut result = Ok(());
-        let head = self.get_latest_finality().map(|proof| proof.header);
+        let head = self.get_latest_finality();
         let has_advanced = self.epochs.send_if_modified(|epochs| {
             let previous_epoch = epochs.get_latest().epoch;
             result = epochs.append_proofs(proofs);
             // A node may have kept the proof of a boundary that a restore replaced. If the proofs retire the keys
             // that certified `head`, they count nevertheless, because those keys may have forged it.
-            if let Some(head) = head
-                && epochs.get_proof(previous_epoch).is_some_and(|proof| proof.contradicts_header(&head))
-                && epochs.check_current_keys(head.epoch).is_ok()
+            if let Some(head) = &head
+                && epochs
+                    .get_proof(previous_epoch)
+                    .is_some_and(|proof| proof.contradicts_header(&head.header))
+                && (epochs.check_current_keys(head.header.epoch).is_ok()
+                    || head.header.timestamp_us > epochs.get_latest().get_base_header().timestamp_us
+                        && has_current_signers(epochs, head))
             {
                 epochs.truncate_epochs(previous_epoch);
                 result = Err(VerifyError::InvalidEpochProof { epoch: previous_epoch });
@@ -162,6 +166,17 @@ impl Cluster {
             self.get_committee().get_nodes().filter_map(|node| self.find_node_address(node).ok());
         members.find(|(other, _)| other == address).map_or(PublicKey([0; 32]), |(_, key)| key)
     }
+}
+
+/// Returns whether those signers of the verified `proof` whose keys are still current include a correct verifier.
+pub(crate) fn has_current_signers(epochs: &EpochChain, proof: &FinalityProof) -> bool {
+    let (latest, committee) = (epochs.get_latest(), epochs.get_committee(proof.get_certified_header().epoch));
+    let has_current_key = |node: &NodeIndex| {
+        let members = committee.and_then(|it| it.find_member(*node)).zip(latest.find_member(*node));
+        members.is_some_and(|(earlier, current)| earlier.public_key == current.public_key)
+    };
+    let signers = proof.certificate.iter().flat_map(|it| it.iter_signers()).filter(has_current_key);
+    latest.is_blocking(signers.map(|node| latest.get_stake(node)).sum())
 }
 
 /// Returns the **unverified** proofs from the one that ends `from_epoch`. Proofs need no trusted server, so this

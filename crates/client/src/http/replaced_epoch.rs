@@ -9,7 +9,7 @@ use attestlog_types::wire::{Answer, BlockSelector, Query};
 
 use super::error::ServerError;
 use super::server::Server;
-use super::verifier::is_blocking_set;
+use crate::cluster::has_current_signers;
 
 impl Server {
     /// Returns `error`, which is about a signed reply of this server, unless a restore explains it.
@@ -51,7 +51,7 @@ impl Server {
     /// Returns the height of the known boundary that `proof` contradicts. If its signers include a correct verifier
     /// with a current key, the client forgets the lost epochs. Retired keys prove nothing, so they change no state.
     fn find_replaced_boundary(&self, epochs: &EpochChain, proof: &FinalityProof) -> Option<u64> {
-        let (header, latest) = (proof.get_certified_header(), epochs.get_latest());
+        let header = proof.get_certified_header();
         let known = epochs.get_proof(header.epoch).filter(|known| known.contradicts_header(header))?;
         let mut shared_epochs = epochs.clone();
         shared_epochs.truncate_epochs(header.epoch);
@@ -61,11 +61,7 @@ impl Server {
         if header.timestamp_us <= known.boundary.timestamp_us {
             return None;
         }
-        let has_current_key = |node: &_| {
-            let key = shared_epochs.get_latest().get_node(*node).public_key;
-            latest.find_member(*node).is_some_and(|member| member.public_key == key)
-        };
-        if is_blocking_set(latest, proof.certificate.as_ref()?.iter_signers().filter(has_current_key)) {
+        if has_current_signers(epochs, proof) {
             self.trust.continuity.record_replacement(known.boundary.height);
             self.trust.verifier.remove_epochs_from(&known.boundary);
         }

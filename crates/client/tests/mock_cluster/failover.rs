@@ -182,7 +182,6 @@ async fn forged_receipts_are_not_believed() {
 #[tokio::test]
 async fn group_that_lacks_a_permission_delays_no_other_and_pays_after_the_repair() {
     let (cluster, is_repaired) = (MockCluster::start(), Arc::new(AtomicBool::new(false)));
-    let transfers = vec![create_transfer(1), create_transfer(2), create_transfer(3)];
     for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
         let is_repaired = is_repaired.clone();
         cluster.set_submit_handler(sequencer, move |chain, request_id, envelope| {
@@ -193,8 +192,9 @@ async fn group_that_lacks_a_permission_delays_no_other_and_pays_after_the_repair
             }
         });
     }
-    let count_commits = || Vec::from_iter(transfers.iter().map(|it| cluster.count_commits(it.id)));
     let submitter = cluster.start_submitter().await;
+    let transfers = vec![create_transfer(1), create_transfer(2), create_transfer(3)];
+    let count_commits = || Vec::from_iter(transfers.iter().map(|it| cluster.count_commits(it.id)));
     let (outcomes, ()) = tokio::join!(submitter.submit(transfers.clone()), async {
         wait_until(|| count_commits() == [1, 0, 1]).await;
         is_repaired.store(true, Ordering::Relaxed);

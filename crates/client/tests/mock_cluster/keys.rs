@@ -294,6 +294,18 @@ async fn keyed_call_holds_its_capacity_until_it_has_its_outcomes() {
     assert_eq!(submitter.get_in_flight_count(), 0);
 }
 
+/// Submits `group` while the log advances, so that it has an answer even if its ids expire before they are sent.
+async fn submit_to_live_log(cluster: &MockCluster, group: Vec<Operation>) -> Vec<Outcome> {
+    let submitter = cluster.start_submitter().await;
+    let mut submission = std::pin::pin!(submitter.submit(group));
+    loop {
+        match tokio::time::timeout(Duration::from_millis(200), &mut submission).await {
+            Ok(outcomes) => return outcomes.unwrap(),
+            Err(_) => cluster.lock_chain().append_block(&[]),
+        }
+    }
+}
+
 #[tokio::test]
 async fn id_whose_neighbor_expires_on_the_way_pays() {
     let cluster = MockCluster::start();
@@ -306,7 +318,7 @@ async fn id_whose_neighbor_expires_on_the_way_pays() {
             chain.create_receipt_messages(request_id)
         });
     }
-    let outcomes = cluster.start_submitter().await.submit(group.clone()).await.unwrap();
+    let outcomes = submit_to_live_log(&cluster, group.clone()).await;
     assert_eq!(describe_outcomes(&outcomes), ["committed"; 2]);
     assert_eq!([cluster.count_commits(group[1].id), count_payments(&cluster)], [1, 2]);
 }
@@ -325,7 +337,7 @@ async fn group_whose_ids_expire_one_after_another_pays() {
             chain.create_receipt_messages(request_id)
         });
     }
-    let outcomes = cluster.start_submitter().await.submit(group).await.unwrap();
+    let outcomes = submit_to_live_log(&cluster, group).await;
     assert_eq!((describe_outcomes(&outcomes), count_payments(&cluster)), (vec!["committed"; 2], 2));
 }
 
@@ -345,9 +357,6 @@ async fn retry_whose_logged_id_expires_beside_a_new_one_gets_the_first_outcomes(
             });
         }
         let retry = vec![first, create_transfer(1)];
-        assert_eq!(
-            describe_outcomes(&cluster.start_submitter().await.submit(retry).await.unwrap()),
-            expected
-        );
+        assert_eq!(describe_outcomes(&submit_to_live_log(&cluster, retry).await), expected);
     }
 }
