@@ -7,7 +7,7 @@ In each row the nodes read the same clocks and get the same messages in two runs
 | The time stays behind | The run that looks the same | If the nodes followed it |
 | --- | --- | --- |
 | Most machines are paused for 600 s, which their boot clocks do not count, and NTP then corrects their wall clocks. Or the cluster starts with slow clocks that are corrected later. | Nothing is paused, and NTP wrongly steps every clock by 600 s. | Every id of the true time expires for 9 minutes, and after a step of a year for a year. |
-| 30% of the stake is down, 40% reboots with slow clocks, and 30% has the right time. The log waits for the correction or for the others. | The rebooted clocks are right, and the 30% and a sequencer lie. | Under a third of the stake could set any time. |
+| 30% of the stake is down, 40% reboots with slow clocks, and 30% has the right time. The log waits for the correction or for the others. | The rebooted clocks are right, the silent 30% is honest but cut off, and the other 30% and a sequencer lie. | Under a third of the stake could set any time. |
 
 **Options, rejected by argument.**
 

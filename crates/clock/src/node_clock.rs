@@ -387,8 +387,8 @@ impl NodeClock {
     }
 
     /// A new anchor can include steps that this node has missed. It takes the lowest spent budget with which the anchor
-    /// would still have been adopted, which is at least that of one honest anchor, and which no liar can raise above
-    /// an honest blocking set's. A cold start follows no anchor, and costs nothing.
+    /// would still have been adopted, which is at least that of one honest anchor. A liar can raise it only if the
+    /// honest anchors that have answered are no blocking set. A cold start follows no anchor, and costs nothing.
     fn adopt_step_budget(&mut self) {
         let (committee, tolerance_us) = (&self.committee, get_tolerance_us(&self.committee));
         let agrees = |range: &OffsetRange| range.get_distance_us(self.offset_us) <= tolerance_us;

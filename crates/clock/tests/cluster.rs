@@ -2,6 +2,7 @@
 
 use attestlog_clock::{ClockMessage, DurableClockState, MachineTime, NodeClock, STEP_INTERVAL_US};
 use attestlog_types::NodeIndex;
+use attestlog_types::epoch::INITIAL_PROTOCOL_VERSION;
 use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::testing::TestCluster;
 
@@ -35,8 +36,11 @@ struct Cluster {
 impl Cluster {
     /// Every machine has just booted.
     fn new(stakes: &[u64]) -> Self {
-        let keys =
-            TestCluster::with_changes(stakes, 1, 1, |it| it.protocol_version = Some(get_latest_version()));
+        Self::with_version(stakes, get_latest_version())
+    }
+
+    fn with_version(stakes: &[u64], protocol_version: u16) -> Self {
+        let keys = TestCluster::with_changes(stakes, 1, 1, |it| it.protocol_version = Some(protocol_version));
         let create_machine = |node| Machine {
             clock: NodeClock::new(
                 &keys.genesis,
@@ -57,7 +61,11 @@ impl Cluster {
     }
 
     fn start(stakes: &[u64]) -> Self {
-        let mut cluster = Self::new(stakes);
+        Self::start_with_version(stakes, get_latest_version())
+    }
+
+    fn start_with_version(stakes: &[u64], protocol_version: u16) -> Self {
+        let mut cluster = Self::with_version(stakes, protocol_version);
         cluster.run_for(SECOND);
         cluster
     }
@@ -408,7 +416,8 @@ fn node_that_follows_a_step_after_the_wall_clocks_were_corrected_spends_its_budg
 
 #[test]
 fn verifiers_that_rebooted_during_a_step_cannot_add_another() {
-    let mut cluster = Cluster::start(&[1; 7]);
+    // In this version they keep their whole budgets.
+    let mut cluster = Cluster::start_with_version(&[1; 7], INITIAL_PROTOCOL_VERSION);
     cluster.machines[..2].iter_mut().for_each(|machine| machine.is_up = false);
     cluster.set_wall_errors(0..8, 20 * SECOND);
     cluster.run_for(3 * SECOND);
@@ -424,8 +433,9 @@ fn verifiers_that_rebooted_during_a_step_cannot_add_another() {
 
 #[test]
 fn restarts_and_reboots_do_not_refill_the_step_budget() {
-    for is_reboot in [false, true] {
-        let mut cluster = Cluster::start(&[1; 7]);
+    let versions = [INITIAL_PROTOCOL_VERSION, get_latest_version()];
+    for (is_reboot, version) in versions.into_iter().flat_map(|it| [(false, it), (true, it)]) {
+        let mut cluster = Cluster::start_with_version(&[1; 7], version);
         for step_count in 1..=4 {
             cluster.set_wall_errors(0..8, step_count * 20 * SECOND);
             cluster.expect_errors_below(5 * SECOND, 21 * SECOND);
@@ -491,7 +501,18 @@ fn node_without_an_anchor_offers_clients_only_an_estimate_that_a_quorum_gave() {
 
 #[test]
 fn quorum_of_liars_and_verifiers_that_rebooted_during_a_step_cannot_add_another() {
-    let mut cluster = Cluster::start(&[1; 7]);
+    require_single_step(get_latest_version());
+}
+
+/// Known issue: the replies of this version state no budget.
+#[test]
+#[should_panic(expected = "the second step was followed")]
+fn quorum_of_liars_and_rebooted_verifiers_cannot_add_a_step_in_the_initial_version() {
+    require_single_step(INITIAL_PROTOCOL_VERSION);
+}
+
+fn require_single_step(protocol_version: u16) {
+    let mut cluster = Cluster::start_with_version(&[1; 7], protocol_version);
     cluster.machines[..2].iter_mut().for_each(|machine| machine.is_up = false);
     cluster.set_wall_errors(0..8, 20 * SECOND);
     cluster.run_for(3 * SECOND);
@@ -535,6 +556,21 @@ fn liars_cannot_spend_the_step_budget_of_a_rebooted_verifier() {
         cluster.run_for(2 * SECOND);
         assert!((1..5).all(|node| (cluster.get_error_us(node) - 20 * SECOND).abs() < 100 * MS));
     }
+}
+
+/// Known issue: the budget is adopted once, and the liar's value counts while the anchor needs its stake.
+#[test]
+#[should_panic(expected = "the liar has spent the budget")]
+fn liar_cannot_spend_the_step_budget_of_a_verifier_that_reboots_while_another_is_late() {
+    let mut cluster = Cluster::start(&[3, 3, 2, 2]);
+    cluster.machines[0].lie_us = Some(-MS);
+    cluster.restart_node(1, true);
+    for is_up in [false, true] {
+        cluster.machines[3].is_up = is_up;
+        cluster.run_for(SECOND);
+    }
+    let spent_us = cluster.machines[1].clock.get_durable_state().spent_step_budget_us;
+    assert!(spent_us < SECOND, "the liar has spent the budget");
 }
 
 #[test]

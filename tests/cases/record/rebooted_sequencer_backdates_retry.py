@@ -36,7 +36,8 @@ def run_outage(cluster, executor):
     times = [
         datetime.fromisoformat(result["entry"]["timestamp"]).timestamp() for result in results if "entry" in result
     ]
-    return return_time - min(times, default=return_time)
+    assert times, f"no payment committed: {results[0]}"
+    return return_time - min(times)
 
 
 def find_faults():

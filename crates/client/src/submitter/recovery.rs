@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::engine::Now;
 use super::router::RequestId;
-use super::submission::{Part, SubmissionTable};
+use super::submission::{Content, Part, SubmissionTable};
 use crate::outcome::LookupLimits;
 use crate::{LookupResult, Outcome, PendingCause};
 
@@ -53,13 +53,17 @@ pub(super) fn classify_timing<'a>(
 /// A lying sequencer can stamp a block just after its parent, as far back as the id's window reaches. For an id older
 /// than `max_clock_skew`, only a recent final header keeps that date near the call at `now_us`. Returns the timestamp
 /// that this header needs, or 0 if the ids suffice.
-pub(super) fn find_min_final_timestamp_us(genesis: &Genesis, now_us: u64, operations: &[Operation]) -> u64 {
+pub(super) fn find_min_final_timestamp_us(genesis: &Genesis, now_us: u64, content: &Content) -> u64 {
     let (window_us, skew_us) = (
         u64::from(genesis.id_window_before_ms) * 1000,
         u64::from(genesis.get_first_committee().max_clock_skew_ms) * 1000,
     );
-    let old_id_times_ms =
-        *genesis.get_admitted_id_times(now_us).start()..now_us.saturating_sub(skew_us) / 1000;
+    let operations = content.get_operations();
+    // An id past its window can enter a backdated block too, but is sent only in a signed envelope with a later one.
+    let is_sent_whole = matches!(content, Content::Signed(..))
+        && classify_timing(genesis, now_us, operations.iter()) != Timing::Past;
+    let min_time_ms = if is_sent_whole { 0 } else { *genesis.get_admitted_id_times(now_us).start() };
+    let old_id_times_ms = min_time_ms..now_us.saturating_sub(skew_us) / 1000;
     let has_old_id = operations.iter().any(|operation| old_id_times_ms.contains(&operation.id.get_time_ms()));
     if has_old_id { now_us.saturating_sub(window_us.max(skew_us)) } else { 0 }
 }

@@ -9,7 +9,7 @@ use attestlog_network::{ClientConnection, ClientLimits, ClientListener, FrameSen
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::token::{Credential, derive_token_key};
 use attestlog_types::wire::{
-    ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage, encode_frame,
+    BlockSelector, ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage, encode_frame,
 };
 use attestlog_types::{Envelope, GenesisNode, NodeIndex, Operation, Role, TransferId};
 use parking_lot::{Mutex, MutexGuard};
@@ -27,6 +27,8 @@ pub const OBSERVER: NodeIndex = 7;
 /// Enough reads for each node to be the first choice.
 pub const ROTATION_LENGTH: usize = 8;
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+/// Below `id_window_before`.
+const MAX_HEAD_AGE_US: u64 = 4_000_000;
 
 type SubmitHandler = Box<dyn FnMut(&mut Chain, u64, Envelope) -> Vec<ServerMessage> + Send>;
 /// `None` means no reply.
@@ -44,6 +46,8 @@ struct Node {
 struct State {
     chain: Chain,
     nodes: Vec<Node>,
+    /// A read of an old head first adds an empty block, as a running log would have. A submitter needs that for old ids.
+    is_running: bool,
 }
 
 pub struct MockCluster {
@@ -73,7 +77,11 @@ impl MockCluster {
             handle_submit: Box::new(Chain::include_envelope),
             handle_query: Box::new(|chain, node, query| Some(chain.answer_query(node, query))),
         });
-        let state = Arc::new(Mutex::new(State { chain: Chain::new(keys.clone()), nodes: nodes.collect() }));
+        let state = Arc::new(Mutex::new(State {
+            chain: Chain::new(keys.clone()),
+            nodes: nodes.collect(),
+            is_running: false,
+        }));
         let mut addresses = Addresses::default();
         for node in keys.committee.get_nodes() {
             let client = start_listener(&keys, node, state.clone());
@@ -96,7 +104,13 @@ impl MockCluster {
         let submitter =
             Submitter::start(&self.create_reader(), self.keys.signer_key.clone(), config).await.unwrap();
         submitter.wait_until_accepting().await;
+        self.state.lock().is_running = true;
         submitter
+    }
+
+    /// Adds no empty block until the next submitter starts.
+    pub fn stop_log(&self) {
+        self.state.lock().is_running = false;
     }
 
     pub fn lock_chain(&self) -> impl std::ops::DerefMut<Target = Chain> {
@@ -190,9 +204,18 @@ async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, st
         send_message(&connection.sender, &ServerMessage::Accepting(node.is_accepting));
     }
     while let Ok(frame) = connection.reader.read_frame().await {
-        let State { chain, nodes } = &mut *state.lock();
-        let node = &mut nodes[usize::from(index)];
-        let messages = match borsh::from_slice(&frame).unwrap() {
+        let State { chain, nodes, is_running } = &mut *state.lock();
+        let (node, request) = (&mut nodes[usize::from(index)], borsh::from_slice(&frame).unwrap());
+        if *is_running
+            && matches!(request, ClientRequest::Query { query: Query::Finality(BlockSelector::Latest), .. })
+            && chain
+                .blocks
+                .last()
+                .is_some_and(|it| it.get_header().timestamp_us + MAX_HEAD_AGE_US < get_unix_time_us())
+        {
+            chain.append_block(&[]);
+        }
+        let messages = match request {
             ClientRequest::Submit { request_id, envelope, .. } => {
                 node.submit_count += 1;
                 (node.handle_submit)(chain, request_id, envelope)

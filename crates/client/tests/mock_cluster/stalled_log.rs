@@ -11,8 +11,13 @@ async fn call_with_an_old_id_is_sent_only_after_a_recent_block() {
     let cluster = MockCluster::start();
     let config = SubmitterConfig { timeout: Duration::from_millis(500), ..SubmitterConfig::default() };
     let operations = vec![create_dated_transfer(-20_000), create_transfer(1)];
-    let outcomes = cluster.start_submitter_with(config).await.submit(operations.clone()).await.unwrap();
+    let submitter = cluster.start_submitter_with(config).await;
+    cluster.stop_log();
+    let outcomes = submitter.submit(operations.clone()).await.unwrap();
     assert_eq!(describe_outcomes(&outcomes), ["pending"; 2]);
+    // This id is past its window, which a backdated block is not.
+    let envelope = cluster.keys.sign_envelope(vec![create_dated_transfer(-70_000), create_transfer(1)]);
+    submitter.submit_envelope(envelope).await.unwrap();
     assert_eq!(cluster.lock_chain().get_height(), 1);
 
     cluster.lock_chain().append_block(&[]);
@@ -29,6 +34,7 @@ async fn retry_gets_its_receipt_from_a_stopped_log_and_only_its_new_ids_wait() {
     cluster.lock_chain().append_block_at(logged.id.get_time_ms() * 1000, &[envelope]);
     let (sender, mut outcomes) = tokio::sync::mpsc::unbounded_channel();
     let submitter = cluster.start_submitter().await;
+    cluster.stop_log();
     let send_outcome = move |index, outcome| sender.send((index, describe_outcomes(&[outcome])[0])).unwrap();
     submitter.submit_with_callback(vec![logged, new], send_outcome).unwrap();
     assert_eq!(outcomes.recv().await, Some((0, "committed")));
