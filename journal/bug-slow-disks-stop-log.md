@@ -15,9 +15,11 @@ At first it did so only in a view without activity, and in seed 73000214 a liar'
 | Believe a blocking set of slow verifiers | Not built. With one of four verifiers dead, the one slow verifier is needed, and is no blocking set. |
 | Time out only once a quorum has complained | Not built. It adds a round trip to each liar's term, and can deadlock beside verifiers of 0.2.0. |
 
-**Cost.** A new message, which is sent only while syncs exceed 83 ms. A faulty leader then holds its view for six syncs.
+**Cost.** A new message, which is sent only while syncs exceed 500 ms, with their wait for an earlier one. A faulty leader then holds its view for six syncs.
+The limit was 83 ms at first. With syncs of 220 ms and three late sequencers, an independent test then measured payments of 6.7 s, against 3.9 s on 0.2.0.
 
 **Limit.** If fast verifiers hold a third of the stake and are no quorum, a live sequencer that lies, or runs 0.2.0, still lets them end every view after 2 s.
 
 **Tests.** `payments_commit_while_every_sync_is_slow`, `payments_commit_while_the_fast_verifiers_are_a_blocking_set_but_no_quorum`,
 `false_statements_of_slow_syncs_prolong_no_view_once_the_honest_disks_are_fast`, and the case `stress/slow_syncs_stop_payments`.
+The case `stress/slow_syncs_prolong_views_of_late_sequencers` shows the limit of 83 ms.

@@ -27,9 +27,10 @@ pub(super) struct SlowSyncs {
     send_us: u64,
 }
 
-/// Whether the ordinary timers are too short for syncs of `duration_us`.
+/// Whether the ordinary timers, which each lock restarts, are too short for syncs of `duration_us`. A lower limit would
+/// prolong the liars' views on disks that can keep the 5 s bound.
 pub(super) fn is_sync_slow(context: &Context, duration_us: u64) -> bool {
-    SYNCS_PER_VIEW * duration_us > context.config.progress_timeout_us
+    duration_us > context.config.progress_timeout_us
 }
 
 impl SlowSyncs {
