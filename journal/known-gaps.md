@@ -21,11 +21,13 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
+| If a restore dropped an epoch change, a node on its earlier disk makes new gateways refuse payments, and a new package can call a dropped payment `committed`. Stop that node and delete `epochs.bin`. | `connectors/replaced_epoch_stops_new_clients` |
 | After a restore, a node that lies, or that is the only one in reach, can serve old blocks of the replaced log to a new client. | `crates/client/tests/mock_cluster/restored_log.rs` |
 | A package misses a restore if its follower's last position is pruned, if the holder of the lost height is down, or if a server lies about a log that was dated ahead. | `clients/tests/test_python_continuity.py` |
 | A disk of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if no running node knows of the recovery. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
+| Before protocol version 3, reboots and liars can add a second clock step. From it on, a liar can spend a rebooted verifier's step budget. | `crates/clock/tests/cluster.rs` |
 | A token that leaves over 256 MiB of replies unread can get 500 for a request that was submitted. | `crates/api/src/reply_budget.rs` |
 
 ### Hangs and delays
@@ -34,12 +36,14 @@ Each test is marked as expected to fail.
 | --- | --- |
 | After a restore, a node that returns on its earlier disk stops the cluster if it lies, or runs 0.2.0 and returns within 4 s. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
+| In an overload, nodes 7 or more times slower than the reference keep only a part of their capacity. | `crates/simulator/tests/simulator/overload.rs` |
 | Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
 | A lying member keeps blocks below a gap hidden while it runs, and each liar can cost a download 500 ms. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/catchup/src/requests.rs` |
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
+| Lying sequencers can keep a verifier that their quorum does not need from voting. | `crates/simulator/tests/simulator/random.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
 | `audit --node` fails without a verdict if a segment file was removed. | `tests/test_tools_audit.py` |
 
@@ -52,6 +56,9 @@ Each is read from the code unless it says otherwise.
 **Restores**
 
 - If a restore drops a change of over two thirds of the stake's keys, a running package's payments stay `pending`.
+- The child of a `fork` misses a restore if a parent's thread held the headers' lock.
+- If the restored log makes its own epoch change, a running package's first lookup can answer instead of raising `LogDiverged`. Seen on real processes.
+- A gateway that starts before the first new block, beside a node that still runs the replaced log, stops with `log_changed`. Seen on real processes.
 - A verifier that has stopped on a replaced certificate stops the cluster again if it is restarted without an empty disk.
 - If an epoch changed above an archive's hole, `recover` needs two rounds of its advice. Seen on real processes. If the archive starts above the backup, `restore` may refuse the advised `--last-height`.
 - Twice, an observer did not backfill the blocks below an accepted loss within 75 s, although a peer held them. Seen on real processes; the cause is unknown.
@@ -63,6 +70,8 @@ Each is read from the code unless it says otherwise.
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
 - The cost of signed freshness rounds for packages' reads is not measured.
 - A lying sequencer can include an operation that honest ones withhold for a missing permission. It is then `rejected`.
+- A gateway that reaches only a lying sequencer that refuses every envelope stays ready.
+- While the gateway is down, a package with node URLs of 0.2.0 raises `RequestError` instead of `UnavailableError`. Seen on real processes.
 - A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. A submission's `pending` does not name the awaited node.
 - `verify` and `renew` refuse a document over 32 MiB, which a lookup of many receipts may exceed.
 - A token of 0.1.0 is still sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
@@ -71,6 +80,11 @@ Each is read from the code unless it says otherwise.
 **Nodes and tools**
 
 - The log stops if verifiers that the quorum needs have syncs of over 1 s, those with a third of the stake do not, and a live sequencer lies or runs 0.2.0.
+- A state sync at 4 Mbit/s can restart repeatedly: 2 of 5 runs on real processes had not finished after 50 s.
+- After a pause of 6 s during a replay, a needed verifier resumed payments in 4.2, 4.6 and 5.4 s (`IS_PAUSED=1` in `stress/lost_announced_reply_blocks_replay`). 0.2.0 took at most 4.9 s.
+  A cut of only the links between verifiers holds a catch-up for up to 10 s, and a report that is lost in a reconnection waits 8 to 30 s.
+- A gateway's metric `attestlog_problem{kind="node_report"}` is always 0. Seen on real processes.
+- During an upgrade, nodes of 0.2.0 log a warning for each message that they do not know.
 - A download on a slow link from peers with under a third of the stake, or from 0.2.0, is still hedged and times out after 10 s.
 - A node that cannot seal grew by 3 MB/s at 90,000 transfers/s, and had not levelled off after 100 s. Seen on real processes.
 - With one archive, `history_at_risk` shows where snapshots are rarer than `retention`.
@@ -155,14 +169,14 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 ## Tests
 
 - The units' permissions are applied as directory modes, not through systemd.
-- `test_flooding_members_*` failed on a machine with a load average of 150, where the flood stayed within its budget.
-- `test_intake.py` allows copies of half of the envelopes in CI, and 2% at full scale. The simulator asserts none.
-- `test_read_isolation.py` and the test of successive wipes do not fail on 0.1.0 by the faults that they are meant to detect.
+- [restored-checks.md](restored-checks.md) has the checks that remain intermittent or show less than they claim: the flood of empty frames on a starved machine,
+  unresolved transfers after a divergence, and old retries on a long log.
+- `test_intake.py` allows copies of half of the envelopes in CI, and none with idle cores. The simulator asserts none.
+- The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain although the last one passed.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
-- A test of the web page's reload passes on 4fc387a too, so it shows nothing about that fault.
 
 ## Not built
 
