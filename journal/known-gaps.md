@@ -92,6 +92,20 @@ Each is read from the code unless it says otherwise.
 - One linked group that takes the database over 15 s stops the sink. With `--from now` and no writable, persistent `--dir`, or after a failover to a logical replica, a restart begins at the new present.
 - Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it.
 
+### Fixes left to try
+
+| Bug | Fix |
+| --- | --- |
+| A faulty sequencer replaces a signed block | A handover that every verifier checks. Two attempts failed ([journal](bug-signed-block-without-a-reporter.md)). |
+| A disk of a replaced log is confirmed | A proof of two consecutive headers with each stated range of replaced times |
+| A liar's replaced certificate stops a recovered cluster | A vote that skips views, or the number of recoveries in votes |
+| A new client reads old blocks of a replaced log | A hash path from the fresh head to each old block |
+| A third of an ended epoch denies a hold | Merkle proofs of absence |
+| 500 for unread replies | Reserving a reply's upper bound at admission |
+| Holds stay open for over 10 s | Refusing a hold whose deadline already has 10 s of releases |
+| A liar spends a rebooted verifier's step budget | Adopting the budget again from later replies |
+| Liars get consecutive turns in a download | Taking every second turn from the secret order |
+
 ## Unmet targets
 
 | Target | Measured | Cause |
@@ -172,6 +186,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - [restored-checks.md](restored-checks.md) has the checks that remain intermittent or show less than they claim: the flood of empty frames on a starved machine,
   unresolved transfers after a divergence, and old retries on a long log.
 - `test_intake.py` allows copies of half of the envelopes in CI, and none with idle cores. The simulator asserts none.
+- A second reader found these weaker than at ba072926. `operator/released_node_stops_restored_cluster` first waits until the nodes know of the recovery. The simulated late payment
+  goes through the new submitter, so one of 0.2.0 has no test. Most clock tests run only protocol version 3. Two tests of replaced logs repeat a read until it is right.
+  The expected failure in `reply_budget.rs` bypasses the admission, where its fix would be.
 - The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
