@@ -43,7 +43,7 @@ Each test is marked as expected to fail.
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
-| Lying sequencers can keep a verifier that their quorum does not need from voting. | `crates/simulator/tests/simulator/random.rs` |
+| Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, one kept an epoch from activating. | `crates/simulator/tests/simulator/random.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
 | `audit --node` fails without a verdict if a segment file was removed. | `tests/test_tools_audit.py` |
 

@@ -41,6 +41,14 @@ fn verifier_that_lying_leaders_leave_out_votes() {
     require_passes(0..200, RunOptions { scenario_seed: Some(15029758), ..RunOptions::default() });
 }
 
+/// Known issue: a liar floods blocks of 4 operations, and none of the activations, whose ids last 600 ms, becomes final.
+#[test]
+#[should_panic(expected = "for the change of the epoch")]
+fn epoch_changes_beside_a_flood_with_a_short_id_window() {
+    let options = RunOptions { changes_epochs: true, protocol_version: Some(3), ..RunOptions::default() };
+    require_passes([51002173], options);
+}
+
 #[test]
 fn seeds_reboot_machines_with_stepped_clocks() {
     let count_reboots = |seed| {
