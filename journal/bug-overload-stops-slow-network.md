@@ -21,3 +21,6 @@ On real processes, later payments were still late in two runs on a busy machine,
 **What remains.** A burst still costs more than its bytes: a client's copies pass through every stream, and blocks under 2 MB of egress go directly to every node.
 
 **Tests.** `log_resumes_after_a_burst_on_a_slow_network`, and the case `stress/k45_repeated_block_replies_stop_slow_network`.
+
+**Still open at f5d03911.** The case passed five times at a421526f, and then failed 4 of 4 runs: 15 to 49 of 49 later payments took over 5 s, and in two runs
+4 and 33 did not commit in time. It is expected to fail again. The commits between were not bisected; 5ef47328, which forgets announced replies at a reconnection, is the likeliest.

@@ -37,6 +37,7 @@ Each test is marked as expected to fail.
 | After a restore, a node that returns on its earlier disk stops the cluster if it lies, or runs 0.2.0 and returns within 4 s. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
 | In an overload, nodes 7 or more times slower than the reference keep only a part of their capacity. | `crates/simulator/tests/simulator/overload.rs` |
+| On links of 20 Mbit/s, a burst delays later payments by 20 s or more. | `stress/k45_repeated_block_replies_stop_slow_network` |
 | Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
 | A lying member keeps blocks below a gap hidden while it runs, and each liar can cost a download 500 ms. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/catchup/src/requests.rs` |
@@ -192,7 +193,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
-- Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain although the last one passed.
+- Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batch was partial, and the large model checks last ran at `ef3ff86`.
+- The expected failures `connectors/replaced_epoch_stops_new_clients` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 
 ## Not built

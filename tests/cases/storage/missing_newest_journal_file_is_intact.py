@@ -39,7 +39,8 @@ def find_faults():
                 wait_until(lambda: (directory / "manifest").read_bytes() != manifest, 30, "the next sealing")
                 break
             time.sleep(1)
-            if time.time() - segments[-1].stat().st_mtime > 2 and cluster.list_segments(NODE) == segments:
+            is_sealing_old = segments and time.time() - segments[-1].stat().st_mtime > 2
+            if is_sealing_old and cluster.list_segments(NODE) == segments:
                 break
         served_height = cluster.get_status(NODE)["height"]
         cluster.stop_process(NODE)

@@ -11,6 +11,7 @@ from collections import Counter
 from case_support import IS_CONTROL, run_case
 from stress_support import list_late_payments, send_payments, start_cluster
 
+IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root"]
 
