@@ -37,6 +37,7 @@ Each test is marked as expected to fail.
 | After a restore, a node that returns on its earlier disk stops the cluster if it lies, or runs 0.2.0 and returns within 4 s. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
 | In an overload, nodes 7 or more times slower than the reference keep only a part of their capacity. | `crates/simulator/tests/simulator/overload.rs` |
+| In one of 30,300 simulated runs, a divergence beside a verifier's restart stopped the log for over 5 s after the faults ended. | `crates/simulator/tests/simulator/random.rs` |
 | On links of 20 Mbit/s, a burst delays later payments by 20 s or more. | `stress/k45_repeated_block_replies_stop_slow_network` |
 | Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |

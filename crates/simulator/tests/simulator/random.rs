@@ -49,6 +49,13 @@ fn epoch_changes_beside_a_flood_with_a_short_id_window() {
     require_passes([51002173], options);
 }
 
+/// Known issue, not traced: after the faults, a divergence and a restart handshake leave no quorum for over 5 s.
+#[test]
+#[should_panic(expected = "for a new final block")]
+fn log_resumes_after_a_divergence_and_a_restart() {
+    require_passes([50025918], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
+}
+
 #[test]
 fn seeds_reboot_machines_with_stepped_clocks() {
     let count_reboots = |seed| {

@@ -29,6 +29,15 @@ struct RealFile {
 /// Far above the time of one call on a working volume. No call transfers more than a few megabytes.
 const CALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(20);
 
+struct LockedDirectory(fs::File);
+
+impl Drop for LockedDirectory {
+    /// Closing alone would leave the lock to a child that another thread has forked, until its `exec`.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl FileSystem for RealFileSystem {
     fn create_timeout_view(&self) -> io::Result<Option<Arc<dyn FileSystem>>> {
         Ok(Some(Arc::new(super::timeout::TimeoutFileSystem::new(Arc::new(Self), CALL_TIMEOUT)?)))
@@ -87,7 +96,7 @@ impl FileSystem for RealFileSystem {
     fn lock_directory(&self, path: &Path) -> io::Result<Option<DirectoryLock>> {
         let directory = fs::File::open(path)?;
         match directory.try_lock() {
-            Ok(()) => Ok(Some(Arc::new(directory))),
+            Ok(()) => Ok(Some(Arc::new(LockedDirectory(directory)))),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(error)) => Err(error),
         }

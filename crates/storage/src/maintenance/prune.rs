@@ -113,6 +113,10 @@ impl Pruner {
             let certified_height = archive.extend_to_certificate(context, archived_height)?;
             // The removal copies it again, which verifies both files.
             if is_early {
+                // No tool opens an archive without a manifest, which must not end above a gap.
+                if !is_above_hole && archive.list_runs().len() == 1 {
+                    archive.seal_up_to(certified_height)?;
+                }
                 return Ok(Duration::ZERO);
             }
             if !is_above_hole {

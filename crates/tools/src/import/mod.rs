@@ -22,7 +22,7 @@ mod transfers;
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use attestlog_client::Reader;
+use attestlog_client::{ReadError, Reader};
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_config::csv_input::ColumnArguments;
 use attestlog_types::{Hash, ResultCode};
@@ -144,7 +144,7 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     }
     report["notice"] = result.as_ref().map_or(Value::Null, |notice| json!(notice));
     arguments.output.print_report(&report)?;
-    if let Some(notice) = result?.filter(|_| !arguments.dry_run) {
+    if let Some(notice) = result.map_err(add_retry_advice)?.filter(|_| !arguments.dry_run) {
         tracing::warn!("{notice}");
     }
     write_result
@@ -259,4 +259,15 @@ impl ImportArguments {
             "nothing was sent: this batch was already imported{time}, and {results}. {NEW_BATCH_ADVICE}"
         )))
     }
+}
+
+/// Any of an import's reads can fail while the log is stopped.
+fn add_retry_advice(error: Error) -> Error {
+    let is_temporary = matches!(
+        error.downcast_ref(),
+        Some(
+            ReadError::Timeout(_) | ReadError::Node { .. } | ReadError::Unconfirmed | ReadError::NotFresh(_)
+        )
+    );
+    if is_temporary { error.context("the import is unfinished; run the same command again") } else { error }
 }

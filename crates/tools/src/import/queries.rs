@@ -28,7 +28,7 @@ impl AccountTable {
             Vec::from_iter(BTreeSet::from_iter(rows.iter().flat_map(|row| row.operation.iter_accounts())));
         let reads = stream::iter(&ids).map(|id| reader.read_account(*id)).buffered(MAX_CONCURRENT_READS);
         let states = reads.map_ok(|read| read.get_state().copied()).try_collect().await;
-        Ok(Self { states: states.context("cannot read the accounts; run the same command again")?, ids })
+        Ok(Self { states: states.context("cannot read the accounts")?, ids })
     }
 
     pub fn find_state(&self, id: u64) -> Option<AccountState> {

@@ -261,6 +261,19 @@ fn archive_of_downloaded_segments_ends_with_a_certificate() {
 }
 
 #[test]
+fn archive_can_be_opened_before_the_first_segment_is_pruned() {
+    let mut disk = create_pruning_disk(Some("/archive"));
+    disk.config.retention.as_mut().unwrap().max_age = Duration::from_micros(210 * BLOCK_INTERVAL_US);
+    let store = disk.open_store().unwrap();
+    write_snapshot(&store, 200).unwrap();
+    run_maintenance(&store, 2_000).unwrap();
+    assert_holds_blocks(&store.reader, 1..=200);
+    let archive = disk.open_archive("/archive").unwrap();
+    assert!(archive.get_final_height() > 0);
+    assert_holds_blocks(&archive, 1..=archive.get_final_height());
+}
+
+#[test]
 fn block_is_archived_before_a_node_with_the_same_retention_may_prune_it() {
     let mut disk = create_pruning_disk(Some("/archive"));
     disk.config.retention.as_mut().unwrap().max_age = Duration::from_micros(150 * BLOCK_INTERVAL_US);
