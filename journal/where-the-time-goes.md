@@ -22,6 +22,7 @@ and `audit --replay` passed each time. The nodes took 38 to 49 s to start, and t
 - A payment's parts are its [stages](../docs/stages.md), in groups. A stage is wall time, so it includes any wait for a core.
 - A block's phases come from every verifier's traces of the last 1,024 blocks. They count from the proposal, and are means over the blocks.
   In overload, only 23 to 25 of the 31 verifiers recorded every phase of a block. The others are left out, so that tail is understated.
+- The rate leaves out the transfers of the warm-up, although their backlog takes counted time. So it understates the overload's rate.
 - Processor time and the wait for a core come from `/proc`, for every thread.
 
 ## The table
@@ -88,7 +89,7 @@ and each verifier checks about 63 signatures for a block (1.4 ms). The limit is 
 ## Why the last ones were last
 
 - **No node is slower, has more work or failed.** Every verifier is last at times, and none in more than 10% of the blocks, or 15% in overload.
-  The last one received and executed the block as fast as the others. It lost 3.5 to 5 ms in its syncs, in sending its votes and in getting the lock, each of which begins by waking a thread.
+  The last one received and executed the block as fast as the others. It lost 3.4 to 5 ms in its syncs, in sending its votes and in getting the lock, each of which begins by waking a thread.
 - **They wait for a core.** The nodes' threads wait for one three quarters as long as they run, although a quarter of the machine is idle.
   All 35 nodes get each block at the same moment. That a sync takes about 2 ms under load, against 0.13 ms alone, fits this too, but the wait for the shared disk was not separated from it.
 - **The tail of the verifiers hardly matters.** It is about 2.5 ms at `Commit`, and a quorum does not wait for it.
