@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use attestlog_api::access::{RelayAccess, SigningAccess, SubmitAccess};
 use attestlog_api::extract::{QueryParameters, RequestBody};
-use attestlog_api::json::{SubmitResults, encode_epoch_proofs};
+use attestlog_api::json::{SubmitReply, SubmitResults};
 use attestlog_api::scheduling::{Party, run_in_background};
 use attestlog_api::{
     ApiState, Problem, ReadClass, acquire_read_slot, check_unread_results, render_submitted_reply,
@@ -32,10 +32,7 @@ use crate::request::{
     EnvelopeRequest, FirstPackageHint, KeyHeader, OperationRequest, ParsedOperations, TransferRequest,
     can_disclose, check_receipt_count,
 };
-use admission::Admission;
-
-/// A reply with more receipts takes about a millisecond to build, so it is built off the async workers.
-const MAX_INLINE_RECEIPTS: usize = 64;
+use admission::{Admission, RequestOutcomes};
 
 /// The time for the proofs of a binary reply, beyond the submitter's timeout.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(1);
@@ -232,13 +229,14 @@ impl SharedState {
         submitter: Submitter,
         is_old_retry: bool,
         operations: Vec<Operation>,
-    ) -> Result<Vec<Outcome>, Problem> {
+    ) -> Result<RequestOutcomes, Problem> {
         check_unread_results(party)?;
         let deadline = self.compute_deadline();
         if is_old_retry {
             let _slot = acquire_read_slot(ReadClass::Lookup { id_count: operations.len() }).await?;
             return Box::pin(self.background_reader.read_old_outcomes(&operations, deadline))
                 .await
+                .map(|outcomes| RequestOutcomes { outcomes, in_flight: None })
                 .map_err(convert_submit_error);
         }
         tokio::time::timeout_at(
@@ -257,17 +255,21 @@ impl SharedState {
         party: Party,
         submitter: Submitter,
         envelope: Envelope,
-    ) -> Result<Vec<Outcome>, Problem> {
+    ) -> Result<RequestOutcomes, Problem> {
         check_unread_results(party)?;
         let (signer, operation_count) = (envelope.get_signer(), envelope.get_operations().len());
         let submitter = submitter.with_relay_origin(party).with_deadline(self.compute_deadline());
         let submission = async move { submitter.submit_envelope(envelope).await };
-        let outcomes = self.admission.run_within_share(party, operation_count, submission).await?;
+        let answer = self.admission.run_within_share(party, operation_count, submission).await?;
         // An id with an outcome keeps its result, so the retry of an earlier envelope is never an error.
-        if outcomes.iter().all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner))) {
+        if answer
+            .outcomes
+            .iter()
+            .all(|outcome| matches!(outcome, Outcome::Pending(PendingCause::RevokedSigner)))
+        {
             return Err(convert_submit_error(SubmitError::RevokedSigner(signer.to_string())));
         }
-        Ok(outcomes)
+        Ok(answer)
     }
 
     /// `submission` sends nothing until it is awaited, and fails only if no operation can take effect through it.
@@ -277,22 +279,17 @@ impl SharedState {
         operations: Vec<Operation>,
         with_receipts: bool,
         first_proof_epoch: Option<u64>,
-        can_disclose: impl Fn(&Operation) -> bool + Send + 'static,
-        submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
+        can_disclose: impl Fn(&Operation) -> bool + Send + Sync + 'static,
+        submission: impl Future<Output = Result<RequestOutcomes, Problem>>,
     ) -> Result<Response, Problem> {
         check_receipt_count(with_receipts, operations.len())?;
         let start_time = Instant::now();
-        let outcomes = submission.await?;
+        let RequestOutcomes { outcomes, in_flight } = submission.await?;
         self.metrics.record_submission(&outcomes, start_time);
         let epochs = first_proof_epoch.map(|epoch| (self.submitter.get_reader().get_epochs(), epoch));
-        let proof_count = epochs.as_ref().map_or(0, |(epochs, epoch)| epochs.get_proofs(*epoch).len());
-        let is_large =
-            SubmitResults::count_receipts(&outcomes, with_receipts) + proof_count > MAX_INLINE_RECEIPTS;
-        Ok(render_submitted_reply(party, is_large, move || SubmitResults {
-            epoch_proofs: epochs.and_then(|(epochs, known_epoch)| encode_epoch_proofs(&epochs, known_epoch)),
-            ..SubmitResults::with_filter(&operations, &outcomes, with_receipts, can_disclose)
-        })
-        .await)
+        let reply =
+            SubmitReply { operations, outcomes, with_receipts, epochs, can_disclose: Box::new(can_disclose) };
+        Ok(render_submitted_reply(party, in_flight, reply).await)
     }
 }
 

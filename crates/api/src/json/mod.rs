@@ -5,6 +5,7 @@ mod entry;
 mod outcome;
 mod result;
 mod state;
+mod submit_reply;
 mod text;
 
 pub use decimal::{Decimal, MAX_SAFE_INTEGER, SignedDecimal, Stake};
@@ -12,4 +13,5 @@ pub use entry::LogEntry;
 pub use outcome::{SubmitResults, UNDISCLOSED_ENTRY_DETAIL};
 pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
 pub use state::{AccountFields, OpenHold, StatementDocument};
+pub use submit_reply::SubmitReply;
 pub use text::{Hex, Time, encode_epoch_proofs};

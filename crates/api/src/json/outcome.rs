@@ -42,26 +42,8 @@ impl SubmitResults {
         can_disclose: impl Fn(&Operation) -> bool,
     ) -> Self {
         let mut builder = ResultBuilder::default();
-        let mut results = Vec::with_capacity(outcomes.len());
-        let mut outcomes = outcomes.iter();
-        for group in operations.split_inclusive(|operation| !operation.linked) {
-            let mut is_suffix = false;
-            for (index, (operation, outcome)) in group.iter().zip(&mut outcomes).enumerate() {
-                is_suffix |= index == 0 && follows_linked_entry(outcome);
-                let conflicting = outcome.get_receipt().filter(|_| outcome.is_conflict());
-                if conflicting.is_some_and(|receipt| !can_disclose(&receipt.get_entry().operation)) {
-                    let result = TransferResult::without_outcome(operation.id, TransferStatus::Conflict);
-                    results.push(TransferResult { detail: Some(UNDISCLOSED_ENTRY_DETAIL.into()), ..result });
-                    continue;
-                }
-                let with_receipt = with_receipts || outcome.is_conflict();
-                let mut result = describe_outcome(&mut builder, operation, outcome, with_receipt);
-                if is_suffix && result.status == TransferStatus::Committed {
-                    (result.group_differs, result.detail) = (true, Some(GROUP_SUFFIX_DETAIL.into()));
-                }
-                results.push(result);
-            }
-        }
+        let results =
+            Vec::from_iter(iter_results(&mut builder, operations, outcomes, with_receipts, &can_disclose));
         builder.retain_neighbors(can_disclose);
         let linked_entries = builder.describe_linked_entries(results.iter().map(|result| result.id));
         Self { results, linked_entries, epoch_proofs: None }
@@ -71,6 +53,33 @@ impl SubmitResults {
     pub fn count_receipts(outcomes: &[Outcome], with_receipts: bool) -> usize {
         outcomes.iter().filter(|outcome| with_receipts || outcome.is_conflict()).count()
     }
+}
+
+/// Describes each outcome on demand, and leaves its group neighbors in `builder`.
+pub(super) fn iter_results<'a>(
+    builder: &mut ResultBuilder<'a>,
+    operations: &[Operation],
+    outcomes: &'a [Outcome],
+    with_receipts: bool,
+    can_disclose: impl Fn(&Operation) -> bool,
+) -> impl Iterator<Item = TransferResult> {
+    let (mut starts_group, mut is_suffix) = (true, false);
+    operations.iter().zip(outcomes).map(move |(operation, outcome)| {
+        if std::mem::replace(&mut starts_group, !operation.linked) {
+            is_suffix = follows_linked_entry(outcome);
+        }
+        let conflicting = outcome.get_receipt().filter(|_| outcome.is_conflict());
+        if conflicting.is_some_and(|receipt| !can_disclose(&receipt.get_entry().operation)) {
+            let result = TransferResult::without_outcome(operation.id, TransferStatus::Conflict);
+            return TransferResult { detail: Some(UNDISCLOSED_ENTRY_DETAIL.into()), ..result };
+        }
+        let with_receipt = with_receipts || outcome.is_conflict();
+        let mut result = describe_outcome(builder, operation, outcome, with_receipt);
+        if is_suffix && result.status == TransferStatus::Committed {
+            (result.group_differs, result.detail) = (true, Some(GROUP_SUFFIX_DETAIL.into()));
+        }
+        result
+    })
 }
 
 fn follows_linked_entry(outcome: &Outcome) -> bool {

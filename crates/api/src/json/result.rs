@@ -116,7 +116,7 @@ pub struct LinkedEntry {
 #[derive(Default)]
 pub struct ResultBuilder<'a> {
     /// By the address of the receipt.
-    splitters: HashMap<*const BlockReceipt, Option<ReceiptSplitter<'a>>>,
+    splitters: HashMap<usize, Option<ReceiptSplitter<'a>>>,
     /// By position: the group neighbors of the outcomes that were described with receipts.
     neighbors: BTreeMap<u64, (&'a BlockReceipt, usize)>,
 }
@@ -166,23 +166,28 @@ impl<'a> ResultBuilder<'a> {
 
     /// Returns the group neighbors of the outcomes described with receipts, except those with `requested_ids`.
     pub fn describe_linked_entries(
-        mut self,
+        self,
         requested_ids: impl Iterator<Item = TransferId>,
     ) -> Vec<LinkedEntry> {
+        self.iter_linked_entries(requested_ids).collect()
+    }
+
+    /// Like [`Self::describe_linked_entries`], but encodes each receipt on demand.
+    pub(super) fn iter_linked_entries(
+        mut self,
+        requested_ids: impl Iterator<Item = TransferId>,
+    ) -> impl Iterator<Item = LinkedEntry> {
         let neighbors = std::mem::take(&mut self.neighbors);
-        if neighbors.is_empty() {
-            return Vec::new();
-        }
-        let requested_ids: HashSet<_> = requested_ids.collect();
+        let requested_ids = if neighbors.is_empty() { HashSet::new() } else { requested_ids.collect() };
         neighbors
             .into_values()
-            .filter(|(receipt, index)| !requested_ids.contains(&receipt.entries[*index].operation.id))
-            .filter_map(|(receipt, index)| self.prove_entry(receipt, index))
-            .collect()
+            .filter(move |(receipt, index)| !requested_ids.contains(&receipt.entries[*index].operation.id))
+            .filter_map(move |(receipt, index)| self.prove_entry(receipt, index))
     }
 
     fn prove_entry(&mut self, receipt: &'a BlockReceipt, index: usize) -> Option<LinkedEntry> {
-        let splitter = self.splitters.entry(receipt).or_insert_with(|| receipt.create_splitter()).as_ref()?;
+        let address = std::ptr::from_ref(receipt).addr();
+        let splitter = self.splitters.entry(address).or_insert_with(|| receipt.create_splitter()).as_ref()?;
         Some(LinkedEntry {
             receipt: Hex::encode_value(&splitter.extract_entry(index)?),
             entry: LogEntry::new(

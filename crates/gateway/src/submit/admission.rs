@@ -3,11 +3,17 @@
 use std::sync::Arc;
 
 use attestlog_api::Problem;
-use attestlog_api::scheduling::{Party, Quota};
+use attestlog_api::scheduling::{Party, Quota, QuotaPermit};
 use attestlog_client::{Outcome, SubmitError};
 use axum::http::StatusCode;
 
 use super::convert_submit_error;
+
+pub(super) struct RequestOutcomes {
+    pub outcomes: Vec<Outcome>,
+    /// The request's share of the operations in flight. `None` if they were only looked up.
+    pub in_flight: Option<QuotaPermit>,
+}
 
 pub(super) struct Admission {
     /// The most operations that the submitter has in flight.
@@ -26,7 +32,7 @@ impl Admission {
         party: Party,
         operation_count: usize,
         submission: impl Future<Output = Result<Vec<Outcome>, SubmitError>> + Send + 'static,
-    ) -> Result<Vec<Outcome>, Problem> {
+    ) -> Result<RequestOutcomes, Problem> {
         let permit = self.quota.try_acquire(party, operation_count).ok_or_else(|| {
             let detail = format!(
                 "the token has used up its share of the gateway's {} operations in flight; nothing was submitted",
@@ -36,8 +42,8 @@ impl Admission {
         })?;
         // The submitter keeps the operations of a caller that disconnects, so the permit must outlive the request.
         let task = tokio::spawn(async move {
-            let _permit = permit;
-            submission.await
+            let in_flight = Some(permit);
+            submission.await.map(|outcomes| RequestOutcomes { outcomes, in_flight })
         });
         let convert_join_error = |error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, format!("{error}"));
         task.await.map_err(convert_join_error)?.map_err(convert_submit_error)

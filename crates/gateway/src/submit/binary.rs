@@ -19,7 +19,7 @@ use serde::Deserialize;
 use tokio::time::timeout_at;
 use utoipa::IntoParams;
 
-use super::{PROOF_TIMEOUT, SharedState, SubmitState, check_encoded_currencies};
+use super::{PROOF_TIMEOUT, RequestOutcomes, SharedState, SubmitState, check_encoded_currencies};
 use crate::proofs::{iter_proven_operations, merge_receipts, prove_absence};
 use crate::request::{CompatiblePackage, NamespaceHeader, can_disclose, decode_operations};
 
@@ -88,11 +88,11 @@ impl SharedState {
         party: Party,
         operations: &[Operation],
         can_disclose: impl Fn(&Operation) -> bool,
-        submission: impl Future<Output = Result<Vec<Outcome>, Problem>>,
+        submission: impl Future<Output = Result<RequestOutcomes, Problem>>,
     ) -> Result<Response, Problem> {
         // The caller sees an outcome whose proof misses `deadline` as pending, and asks again.
         let (start_time, deadline) = (Instant::now(), self.compute_deadline() + PROOF_TIMEOUT);
-        let mut outcomes = submission.await?;
+        let RequestOutcomes { mut outcomes, in_flight } = submission.await?;
         self.metrics.record_submission(&outcomes, start_time);
         let reader = self.submitter.get_reader().with_min_height(0);
         timeout_at(deadline, restore_member_receipts(&reader, operations, &mut outcomes)).await.ok();
@@ -141,7 +141,7 @@ impl SharedState {
         }
         reply.expiry_proof =
             timeout_at(deadline, prove_absence(&reader, &absent_ids)).await.unwrap_or_default();
-        Ok(create_submitted_reply(party, encode_frame(&reply)))
+        Ok(create_submitted_reply(party, in_flight, encode_frame(&reply)))
     }
 }
 
