@@ -11,7 +11,11 @@ entries, so the position is stored in `sink-starts/` of the cluster directory, w
 another timeline was lost, and one on the same timeline was dropped on purpose. An independent test of that fix promoted two sibling
 standbys, which both took timeline 2, so the server's start time is compared too.
 
-**Cost:** Without a writable, persistent directory, or after a failover to a logical replica, only a numeric `--from` covers a restart. A server
+The record's name had the system identifier, which a logical replica does not share, so a second record is named by the connection's addresses. A sink that could not
+write the record only warned. It now writes it before it creates the table, and otherwise stops and names the position.
+
+**Cost:** A first run with `--from now` or `oldest` needs a writable `--dir`. If that directory is lost with the table, nothing tells a restart from a first run, so only
+a numeric `--from` covers it, as it does a logical replica under other addresses. A server
 that hides its timeline, or has restarted since the sink last ran, makes a dropped table start at its earlier position.
 
-**Test:** `tests/cases/connectors/sink_restarts_from_now_after_failover.py`, `test_missing_table_starts_at_the_new_present_only_on_the_same_server`.
+**Test:** `tests/cases/connectors/sink_restarts_from_now_after_failover.py`, `tests/test_tools_sink_parts.py`, where the lost directory is expected to fail.

@@ -1,6 +1,10 @@
-"""The sink stores a block in parts if the database cannot store it within one timeout."""
+"""The sink outlasts a database that is slower than its timeout, or that loses the table."""
 
+import shutil
+
+import pytest
 from local_cluster import make_transfer, start_cluster
+from postgres_server import PostgresServer
 
 from harness.cluster import wait_until
 
@@ -15,6 +19,14 @@ CREATE FUNCTION refuse_rows() RETURNS trigger LANGUAGE plpgsql
 CREATE TRIGGER refuse_rows AFTER INSERT ON attestlog_entries REFERENCING NEW TABLE AS new_rows
     EXECUTE FUNCTION refuse_rows()
 """
+# Every insertion takes longer than the first `statement_timeout`.
+SLOW_GROUP_SCRIPT = """
+CREATE FUNCTION delay_rows() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN PERFORM pg_sleep(16) FROM new_rows HAVING count(*) > 0; RETURN NULL; END';
+CREATE TRIGGER delay_rows AFTER INSERT ON attestlog_entries REFERENCING NEW TABLE AS new_rows
+    EXECUTE FUNCTION delay_rows()
+"""
+ONE_VERIFIER = ["--sequencers=1", "--verifiers=1", "--accounts=100"]
 REVERSE_SPLIT_HASH = (
     "UPDATE attestlog_entries_cursor SET chain_head = left(chain_head, 65) || reverse(right(chain_head, 64))"
 )
@@ -66,3 +78,54 @@ def test_missing_table_starts_at_the_new_present_only_on_the_same_server(tmp_pat
         postgres_server.start_server()
         cluster.run_command(*arguments)
         assert postgres_server.run_query("SELECT position FROM attestlog_entries") == ["1"]
+
+
+def test_linked_group_that_outlasts_the_timeout_is_stored(tmp_path, postgres_server):
+    server, arguments = postgres_server, ["sink", "--database", postgres_server.url]
+    with start_cluster(tmp_path, *ONE_VERIFIER) as cluster:
+        cluster.run_command(*arguments, "--once")
+        server.run_query(SLOW_GROUP_SCRIPT)
+        cluster.submit_transfers(make_transfer(1, 2, 1, linked=True), make_transfer(1, 2, 1))
+        cluster.start_command(*arguments)
+        wait_until(lambda: server.run_query("SELECT count(*) FROM attestlog_entries") == ["2"], "both rows", 150)
+
+
+def test_table_starts_at_its_first_position_on_another_system_at_the_same_address(tmp_path, postgres_server):
+    """A logical replica has its own system identifier, and lacks a table that was created after it."""
+    server, arguments = postgres_server, ["sink", "--database", postgres_server.url, "--from=now", "--once"]
+    with start_cluster(tmp_path, *ONE_VERIFIER) as cluster:
+        cluster.submit_transfers(make_transfer(1, 2, 1))
+        cluster.run_command(*arguments)
+        cluster.submit_transfers(make_transfer(1, 2, 1))
+        server.crash_server()
+        shutil.rmtree(server.directory / "data")
+        PostgresServer(server.directory, server.port).start_server()
+        cluster.run_command(*arguments)
+        assert server.run_query("SELECT position FROM attestlog_entries") == ["1"]
+
+
+def test_sink_that_cannot_record_its_start_continues_a_table_and_creates_none(tmp_path, postgres_server):
+    server, arguments = postgres_server, ["sink", "--database", postgres_server.url, "--once"]
+    with start_cluster(tmp_path, *ONE_VERIFIER) as cluster:
+        # Unlike a mode, it stops root too.
+        (cluster.directory / "sink-starts").symlink_to("missing/directory")
+        cluster.submit_transfers(make_transfer(1, 2, 1))
+        assert "pass --from 1 for a new table" in cluster.run_failing_command(*arguments, "--from=now")
+        cluster.run_command(*arguments, "--from=1")
+        cluster.submit_transfers(make_transfer(1, 2, 1))
+        cluster.run_command(*arguments, "--from=now")
+        assert server.run_query("SELECT position FROM attestlog_entries") == ["1"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue: without the table and --dir, a restart is a first run")
+def test_sink_that_has_lost_its_directory_and_its_table_skips_no_entry(tmp_path, postgres_server):
+    server, arguments = postgres_server, ["sink", "--database", postgres_server.url, "--from=now", "--once"]
+    with start_cluster(tmp_path, *ONE_VERIFIER) as cluster:
+        cluster.run_command(*arguments)
+        cluster.submit_transfers(make_transfer(1, 2, 1))
+        shutil.rmtree(cluster.directory / "sink-starts")
+        server.run_query("DROP TABLE attestlog_entries, attestlog_entries_cursor")
+        server.crash_server()
+        server.start_server()
+        if cluster.try_command(*arguments).returncode == 0:
+            assert server.run_query("SELECT position FROM attestlog_entries") == ["0"]

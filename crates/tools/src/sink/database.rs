@@ -208,7 +208,12 @@ impl Database {
     /// Stores the rows of `batch` at `positions` if the cursor is directly before them, and returns whether it was.
     /// Otherwise another sink has moved the cursor, or the database has lost a commit in a failover. `positions` may
     /// end before the batch only if that has one block.
-    pub async fn append_rows(&self, batch: &RowBatch, positions: Range<u64>) -> Result<bool> {
+    pub async fn append_rows(
+        &self,
+        batch: &RowBatch,
+        positions: Range<u64>,
+        timeout_factor: u32,
+    ) -> Result<bool> {
         let Self { session, entry_table, cursor_table } = self;
         let (Some(first), Some(last)) = (batch.blocks.first(), batch.blocks.last()) else { return Ok(true) };
         let mut arrays = ENTRY_COLUMNS.map(|_| ArrayLiteral::default());
@@ -242,6 +247,7 @@ impl Database {
             format_column_names(&ENTRY_COLUMNS),
             columns.collect::<Vec<_>>().join(", ")
         );
+        let session = session.with_timeout_factor(timeout_factor);
         Ok(!session.run_transaction(&statement, &arrays.map(ArrayLiteral::into_text)).await?.is_empty())
     }
 }

@@ -32,6 +32,8 @@ const MAX_TRANSACTION_ENTRIES: u64 = 20_000;
 const QUICK_COMMIT_DURATION: Duration = Duration::from_secs(3);
 /// The shortest of the session's timeouts. An earlier failure, such as a lost connection, does not split a block.
 const SLOW_COMMIT_DURATION: Duration = Duration::from_secs(10);
+/// Gives one linked group 16 minutes. A connection that is cut meanwhile can take as long to be noticed.
+const MAX_TIMEOUT_FACTOR: u32 = 64;
 
 #[derive(Args, Debug)]
 pub struct SinkArguments {
@@ -60,7 +62,12 @@ pub async fn run_sink(arguments: &SinkArguments) -> Result<()> {
     let mut follower = Follower::new(&arguments.follow)?;
     let (mut has_connected, mut state) = (
         false,
-        SinkState { from: arguments.from, max_entry_count: MAX_TRANSACTION_ENTRIES, slow_block: None },
+        SinkState {
+            from: arguments.from,
+            max_entry_count: MAX_TRANSACTION_ENTRIES,
+            slow_block: None,
+            group_timeout_factor: 1,
+        },
     );
     loop {
         let result = async {
@@ -87,6 +94,9 @@ struct SinkState {
     max_entry_count: u64,
     /// The height of the last block that timed out alone, and the entry count of its parts.
     slow_block: Option<(u64, u64)>,
+    /// Multiplies the timeouts of a transaction with one linked group, which cannot be split. It doubles after each
+    /// timeout of one, and is 1 after a quick commit.
+    group_timeout_factor: u32,
 }
 
 impl SinkState {
@@ -107,14 +117,22 @@ impl SinkState {
                 }
                 _ => end_position,
             };
+            let is_one_group =
+                || matches!(&batch.blocks[..], [block] if find_part_end(block, position, 1) == part_end);
+            let timeout_factor =
+                if self.group_timeout_factor > 1 && is_one_group() { self.group_timeout_factor } else { 1 };
             let start_time = Instant::now();
-            let result = database.append_rows(batch, position..part_end).await;
+            let result = database.append_rows(batch, position..part_end, timeout_factor).await;
             if result.as_ref().is_err_and(is_timeout) {
                 self.max_entry_count = entry_count.min(self.max_entry_count).div_ceil(4);
                 if let ([block], true) = (&batch.blocks[..], start_time.elapsed() >= SLOW_COMMIT_DURATION) {
                     self.slow_block = Some((block.get_height(), (part_end - position).div_ceil(4)));
+                    if is_one_group() {
+                        self.group_timeout_factor = MAX_TIMEOUT_FACTOR.min(2 * timeout_factor);
+                    }
                 }
             } else if result.is_ok() && start_time.elapsed() < QUICK_COMMIT_DURATION {
+                self.group_timeout_factor = 1;
                 let stored_count =
                     if batch.blocks.len() == 1 { (part_end - position).max(1) } else { entry_count };
                 self.max_entry_count =
@@ -191,19 +209,35 @@ async fn open_table(
     if !matches!(arguments.from, Start::Position(_)) {
         let (directory, cluster_id) =
             (arguments.follow.cluster.get_directory(), follower.get_genesis().get_cluster_id());
-        start_file = Some(StartFile::find(directory, cluster_id, database).await?);
+        let connection_string = arguments.database.as_deref().unwrap_or_default();
+        start_file = Some(StartFile::find(directory, cluster_id, database, connection_string).await?);
     }
     loop {
         let cursor = database.open_cursor(follower.get_genesis().get_header(), start.take()).await?;
         if let Some(cursor) = cursor {
             state.from = Start::Position(cursor.start_position);
-            start_file.inspect(|file| file.record_start(cursor.start_position));
+            // The cluster directory may be read-only, which must not stop a table that exists.
+            if let Some(Err(error)) = start_file.map(|file| file.record_start(cursor.start_position)) {
+                tracing::warn!(
+                    "{error:#}; pass --from {}, or a restart stops if a failover has lost the table",
+                    cursor.start_position
+                );
+            }
             return Ok(cursor);
         }
         if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
             state.from = file.read_lost_start()?.map_or(state.from, Start::Position);
         }
-        state.from = Start::Position(start.insert(find_start(follower, state.from).await?).position);
+        let position = start.insert(find_start(follower, state.from).await?).position;
+        if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
+            file.record_start(position).with_context(|| {
+                format!(
+                    "without a record of its start, the sink cannot tell a new table from one that a failover has lost. \
+                     Make --dir writable, or pass --from {position} for a new table, or the first position of a lost one"
+                )
+            })?;
+        }
+        state.from = Start::Position(position);
     }
 }
 

@@ -1,6 +1,7 @@
 //! A connection that never waits without a limit, and keeps no state between transactions, so that it
 //! works through a pooler in transaction mode.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -15,8 +16,8 @@ use super::settings::{Server, load_servers};
 
 /// The server ends the transaction of a sink that is paused or cut off, which frees the cursor for another,
 /// and a statement that the sink has stopped waiting for.
-const BEGIN_STATEMENT: &str = "BEGIN ISOLATION LEVEL READ COMMITTED;
-    SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL statement_timeout = '15s'";
+const IDLE_TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 /// Above `statement_timeout`, whose error says more.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -28,10 +29,13 @@ async fn split_by_address(config: &Config) -> Option<Vec<Config>> {
     Some(addresses.map(|address| config.clone().hostaddr(address.ip()).clone()).collect())
 }
 
+#[derive(Clone)]
 pub struct Session {
-    client: Client,
-    /// Dropping it closes the socket, also while a reply is outstanding.
-    _connection: JoinSet<Result<(), tokio_postgres::Error>>,
+    client: Arc<Client>,
+    /// Multiplies the timeouts.
+    timeout_factor: u32,
+    /// Dropping the last clone closes the socket, also while a reply is outstanding.
+    _connection: Arc<JoinSet<Result<(), tokio_postgres::Error>>>,
 }
 
 impl Session {
@@ -55,23 +59,39 @@ impl Session {
         let ((client, connection), mut task) = (result?, JoinSet::new());
         // The client's next call reports a failure of the connection.
         task.spawn(connection);
-        Ok(Self { client, _connection: task })
+        Ok(Self { client: client.into(), timeout_factor: 1, _connection: task.into() })
+    }
+
+    /// Returns a handle of the same connection whose timeouts are `timeout_factor` times the default.
+    pub fn with_timeout_factor(&self, timeout_factor: u32) -> Self {
+        Self { timeout_factor, ..self.clone() }
     }
 
     pub async fn begin_transaction(&self) -> Result<()> {
-        self.execute_script(BEGIN_STATEMENT).await
+        let [idle_seconds, statement_seconds] = [IDLE_TRANSACTION_TIMEOUT, STATEMENT_TIMEOUT]
+            .map(|timeout| (timeout * self.timeout_factor).as_secs());
+        self.execute_script(&format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '{idle_seconds}s';
+             SET LOCAL statement_timeout = '{statement_seconds}s'"
+        ))
+        .await
     }
 
     pub async fn execute_script(&self, statements: &str) -> Result<()> {
-        run_with_timeout(REPLY_TIMEOUT, async { Ok(self.client.batch_execute(statements).await?) }).await
+        run_with_timeout(REPLY_TIMEOUT * self.timeout_factor, async {
+            Ok(self.client.batch_execute(statements).await?)
+        })
+        .await
     }
 
     /// Runs an unnamed statement, whose parameters are all text.
     pub async fn query_rows(&self, statement: &str, parameters: &[String]) -> Result<Vec<Row>> {
         let parameters: Vec<_> =
             parameters.iter().map(|text| (text as &(dyn ToSql + Sync), Type::TEXT)).collect();
-        run_with_timeout(REPLY_TIMEOUT, async { Ok(self.client.query_typed(statement, &parameters).await?) })
-            .await
+        run_with_timeout(REPLY_TIMEOUT * self.timeout_factor, async {
+            Ok(self.client.query_typed(statement, &parameters).await?)
+        })
+        .await
     }
 
     /// Runs a transaction of one statement. The server has all of its data before it locks a row, and the
