@@ -6,10 +6,28 @@ use anyhow::{Result, bail};
 use attestlog_catchup::{SyncReply, SyncRequest};
 use attestlog_config::ClusterDirectory;
 use attestlog_storage::open_archive;
-use attestlog_types::NodeIndex;
 use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::{Committee, NodeIndex};
 
 use super::{BLOCK_TIMEOUT, Survey};
+
+/// Returns the steps that give up the blocks of `holders` above `height`.
+fn describe_truncation(latest: &Committee, holders: &str, height: u64) -> String {
+    let mut advice = format!(
+        ". If none exists, give up the blocks above height {height}: stop all nodes, move the data directory and any \
+         archive of {holders} aside, and restore each of these nodes again with `--allow-gaps --last-height {height}`, \
+         or from an earlier backup if its copy has no certified block up to that height"
+    );
+    // Every node that has run or been restored since may have learned the proof, which would outrank the shorter log.
+    if latest.get_base_header().height > height {
+        advice += &format!(
+            ". That drops epoch {}, so first stop the gateways too, delete every epochs.bin and checkpoint, and move the \
+             data directory of every other node aside and restore it again",
+            latest.epoch
+        );
+    }
+    advice
+}
 
 impl Survey<'_> {
     /// Fails if every state lies below a block that no log holds, as after the restore of an archive with a hole. A node
@@ -57,11 +75,7 @@ impl Survey<'_> {
         let holders = Vec::from_iter(holders.map(|(name, _)| name.as_str())).join(", ");
         let alternative = match first_height - 1 {
             0 => String::new(),
-            height => format!(
-                ". If none exists, give up the blocks above height {height}: stop all nodes, move the data directory and \
-                 any archive of {holders} aside, and restore each of these nodes again with \
-                 `--allow-gaps --last-height {height}`"
-            ),
+            height => describe_truncation(membership.epochs.get_latest(), &holders, height),
         };
         bail!(
             "the log of {holders} reaches height {final_height}, but no log holds heights {first_height} to {last_height} \
