@@ -16,6 +16,7 @@ because the kernel orders its events only after the data is visible, and does no
 `tar --remove-files`, which reads only the length that the file had when it opened it.
 
 **Cost:** `wc -l` and then `rm` on a busy feed stop it too. Each feed needs one inotify instance. A reader on another machine, another reader's
-open between the copy and the deletion, and a kill of the feed in that interval hide the copy.
+open between the copy and the deletion, and a kill of the feed in that interval hide the copy. The file has no trace of a reader on another machine, or of one while the feed is
+down, and stopping after every deletion would break the documented rotation.
 
-**Tests:** `tests/cases/connectors/feed_loses_entries_in_*.py`, `deletion_stops_a_running_feed_only_if_a_reader_missed_a_write`.
+**Tests:** `tests/cases/connectors/feed_loses_entries_in_*.py`, `deletion_stops_a_running_feed_only_if_a_reader_missed_a_write`. `copy_and_deletion_around_a_kill_lose_no_line` is expected to fail.

@@ -13,6 +13,7 @@ stops counting when it has left an envelope unanswered for 5 s while the log adv
 Counting any answer as progress failed too, so a receipt that takes over 5 s does not count.
 
 **Cost.** An idle gateway asks each accepting sequencer five times a second. It notices a half-connected sequencer only after a payment has waited for 8 s, and
-does not notice one that refuses every envelope.
+does not notice one that refuses every envelope: a gateway cannot check a refusal such as `Quarantined`, and counting honest ones would let one token make it unready.
 
-**Tests.** `stress/gateway_ready_while_nothing_pays`, `stress/gateway_ready_with_half_connected_sequencer`, `tests/test_gateway_readiness.py`.
+**Tests.** `stress/gateway_ready_while_nothing_pays`, `stress/gateway_ready_with_half_connected_sequencer`, `tests/test_gateway_readiness.py`. The refusals are an expected failure in
+`crates/cli/tests/faulty_replies/diagnoses.rs`.

@@ -14,7 +14,7 @@ invalid in 18 of 20 tries. On a pruned log, nodes answered `Unavailable`, which 
 | What must a backup hold? | The entries up to a fresh head, which `export --node` already waited for. All waits for a disk share `wait_for_log`. | The node's own head says nothing if the node is behind or stopped. |
 | The node's machine has no client token | A block whose time is after the start plus the clock skew limit | Requiring a token would break the backups of every node that was set up with `init`. |
 | When does a follower give up? | When a blocking set lacks the block and no node may still hold it | A blocking set alone is too early: an observer without retention may only be restarting. |
-| When is a log invalid? | A gap or an early end is a verdict only for `--archive` | A node's directory may be behind or backfilling. It cannot be told from one whose segment was removed, so the audit names the height and fails without a verdict. |
+| When is a log invalid? | A gap or an early end is a verdict only for `--archive` | A node's directory may be behind or backfilling. It cannot be told from one whose segment was removed, so the audit names the height and fails with the verdict `incomplete`. |
 
 ## What failed
 

@@ -78,6 +78,7 @@ def test_lost_quorum_names_the_verifiers_and_the_stake(cluster):
                 wait_for_problem(cluster, server, *texts)
             expect_not_ready(cluster, "verifier-0", "no_quorum")
             expect_not_ready(cluster, GATEWAY, "no_finality")
+            wait_until(lambda: cluster.read_metric(GATEWAY, 'problem{kind="node_report"}') == 1, "node_report", 60)
             assert not cluster.fetch_status(GATEWAY)["ready"]
             assert "verifier-2" not in probe_readiness(cluster, "sequencer-0")[1]
         finally:

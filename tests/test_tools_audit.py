@@ -6,8 +6,6 @@ import re
 import shutil
 import uuid
 
-import pytest
-
 from harness.cluster import wait_until
 
 NODE = "verifier-0"
@@ -111,8 +109,7 @@ def test_changed_or_removed_segment(start_local_cluster):
     assert "invalid at height 1: the block is missing" in error
 
 
-@pytest.mark.xfail(raises=json.JSONDecodeError, reason="known issue: a node records no heights that it once held")
-def test_removed_segment_of_a_node_is_reported_as_invalid(start_local_cluster):
+def test_removed_segment_of_a_node_is_reported_as_incomplete(start_local_cluster):
     cluster = start_local_cluster("--accounts=100")
     segment_directory = cluster.get_data_directory(NODE) / "segments"
     # Each start seals the blocks that it finds.
@@ -124,4 +121,6 @@ def test_removed_segment_of_a_node_is_reported_as_invalid(start_local_cluster):
     min(segment_directory.glob("*.segment")).unlink()
     result = cluster.try_command("audit", "--node", NODE, "--json")
     assert "height 1: the block is missing" in result.stderr
-    assert json.loads(result.stdout)["failed_height"] == 1
+    report = json.loads(result.stdout)
+    # A healthy node that backfills has the same directory.
+    assert (result.returncode, report["valid"], report["status"], report["failed_height"]) == (1, None, "incomplete", 1)

@@ -77,7 +77,7 @@ groups:
           summary: "The verifiers skip {{ $labels.sequencer }} as {{ $labels.reason }}."
 
       - alert: AttestlogProblem
-        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk|sequencer_skipped"}) == 1
+        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk|sequencer_skipped|node_report"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -7,17 +7,18 @@ use attestlog_client::{ReadError, Reader, Submitter, get_unix_time_us};
 use attestlog_clock::find_wall_clock_problem;
 use attestlog_config::GATEWAY_NAME;
 use attestlog_types::health::{HeadTracker, HealthProblem, PROCESS_PROBLEMS, ProblemKind, format_list};
-use attestlog_types::wire::{BlockSelector, Query};
+use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Permissions, PublicKey, Signer, SignerIndex};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::status::read_ledger_problems;
+use crate::status::{read_ledger_problems, read_status};
 
 const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const SIGNER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const NODE_REPORT_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than the replacement of a failed sequencer, during which payments are only late.
 const MAX_STALL: Duration = Duration::from_secs(3);
@@ -51,6 +52,7 @@ struct State {
     /// The outer `None` means that the signer table has not been read yet.
     signer: Option<Option<(SignerIndex, Signer)>>,
     ledger_problems: Vec<HealthProblem>,
+    node_reports: Vec<HealthProblem>,
     probe_time: Option<Instant>,
     is_draining: bool,
 }
@@ -79,6 +81,7 @@ impl GatewayHealth {
         tokio::spawn(health.clone().follow_sequencers());
         tokio::spawn(health.clone().detect_pauses());
         tokio::spawn(health.clone().follow_ledger_problems());
+        tokio::spawn(health.clone().follow_node_reports());
         tokio::spawn(health.clone().follow_signer());
         health
     }
@@ -107,6 +110,11 @@ impl GatewayHealth {
         }
         problems.extend_from_slice(&state.ledger_problems);
         problems
+    }
+
+    /// Returns the `NodeReport` problems of a recent status. A status request reads its own.
+    pub(crate) fn list_node_reports(&self) -> Vec<HealthProblem> {
+        self.state.lock().node_reports.clone()
     }
 
     /// Returns the gateway's entry in the signer table as of the last poll. Before the first, it is read.
@@ -148,6 +156,16 @@ impl GatewayHealth {
             let problems = read_ledger_problems(&self.reader).await;
             self.state.lock().ledger_problems = problems;
             sleep(LEDGER_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn follow_node_reports(self: Arc<Self>) {
+        loop {
+            sleep(NODE_REPORT_POLL_INTERVAL).await;
+            if let Answer::Status(mut status) = read_status(&self.reader, self.list_problems()).await.answer {
+                status.problems.retain(|problem| problem.kind == ProblemKind::NodeReport);
+                self.state.lock().node_reports = status.problems;
+            }
         }
     }
 

@@ -294,7 +294,7 @@ impl QueryService for VerifiedReads {
     }
 
     async fn list_problems(&self) -> Result<Vec<HealthProblem>, QueryError> {
-        Ok(self.collect_problems())
+        Ok([self.collect_problems(), self.health.list_node_reports()].concat())
     }
 
     async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary> {

@@ -26,6 +26,14 @@ impl InvalidLog {
     }
 }
 
+/// A log on disk lacks a block that a healthy node can lack, so it is neither valid nor invalid.
+#[derive(Debug, thiserror::Error)]
+#[error("{problem}")]
+pub struct IncompleteLog {
+    pub height: u64,
+    pub problem: String,
+}
+
 pub struct BlockBatch {
     pub blocks: Vec<Block>,
     pub certificate_count: u64,

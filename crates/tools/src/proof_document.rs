@@ -9,6 +9,8 @@ use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
+/// JSON repeats a block's proof for each receipt. A server's quota ends the reply to a lookup at half of this.
+pub const MAX_DOCUMENT_BYTES: usize = 256 << 20;
 pub const EPOCH_PROOFS_FIELD: &str = "epoch_proofs";
 /// The lists of a reply with `receipts=true` whose items hold receipts.
 pub const REPLY_LIST_FIELDS: [&str; 2] = ["results", "linked_entries"];

@@ -13,7 +13,7 @@ use attestlog_types::state::BalanceProof;
 use attestlog_types::statement::Statement;
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
 use attestlog_types::terms_proof::TermsProof;
-use attestlog_types::wire::{LoggedEntry, MAX_REPLY_BYTES};
+use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{AccountState, Hash, Header, RangeReceipt, VerifyError, get_view_epoch};
 use borsh::BorshDeserialize;
 use clap::{Args, ValueEnum};
@@ -22,7 +22,7 @@ use serde_json::{Value, json};
 use crate::backend::{KeyArguments, describe_balance};
 use crate::connection::CheckpointArguments;
 use crate::output::OutputArguments;
-use crate::proof_document::{Fields, REPLY_LIST_FIELDS};
+use crate::proof_document::{Fields, MAX_DOCUMENT_BYTES, REPLY_LIST_FIELDS};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum ProofKind {
@@ -97,8 +97,8 @@ pub fn run_verify(arguments: &VerifyArguments) -> Result<()> {
 
 fn read_input(path: &Path) -> Result<String> {
     let input: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-    let text = io::read_to_string(input.take(MAX_REPLY_BYTES as u64))?;
-    ensure!(text.len() < MAX_REPLY_BYTES, "the input exceeds {MAX_REPLY_BYTES} bytes");
+    let text = io::read_to_string(input.take(MAX_DOCUMENT_BYTES as u64))?;
+    ensure!(text.len() < MAX_DOCUMENT_BYTES, "the input exceeds {MAX_DOCUMENT_BYTES} bytes");
     Ok(text)
 }
 

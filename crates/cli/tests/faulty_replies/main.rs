@@ -9,6 +9,7 @@ mod chain;
 #[path = "../../../client/tests/mock_cluster/cluster.rs"]
 #[expect(dead_code, reason = "the client's tests use the rest")]
 mod cluster;
+mod diagnoses;
 mod faults;
 mod gateway;
 mod queries;

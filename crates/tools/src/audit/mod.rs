@@ -15,7 +15,7 @@ use clap::Args;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::chain::{BlockBatch, InvalidLog, scan_chain};
+use crate::chain::{BlockBatch, IncompleteLog, InvalidLog, scan_chain};
 use crate::output::{ChainPoint, OutputArguments, create_progress_bar};
 use crate::source::{Source, SourceArguments};
 use replay::{Replayer, StateMismatch};
@@ -79,6 +79,12 @@ pub fn run_audit(arguments: &AuditArguments) -> Result<()> {
             "last_failed_height": invalid.last_height,
             "problem": invalid.problem,
         });
+        arguments.output.print_report(&report)?;
+    } else if let Some(IncompleteLog { height, problem }) =
+        error.downcast_ref().filter(|_| arguments.output.is_json())
+    {
+        let report =
+            json!({"valid": null, "status": "incomplete", "failed_height": height, "problem": problem});
         arguments.output.print_report(&report)?;
     }
     Err(error)

@@ -248,6 +248,26 @@ fn deletion_stops_a_running_feed_only_if_a_reader_missed_a_write() {
     }
 }
 
+/// A known issue. The cursor is the same as after a whole read and a deletion while the feed was down.
+#[test]
+#[should_panic(expected = "the feed skipped positions 2 and 3")]
+fn copy_and_deletion_around_a_kill_lose_no_line() {
+    let fixture = Fixture::new();
+    let mut file = fixture.run_feed(2).unwrap();
+    let copy = fs::read_to_string(&fixture.path).unwrap();
+    assert!(file.append_lines(format_lines(2..4).as_bytes(), 4, BLOCK).unwrap());
+    drop(file);
+    fs::remove_file(&fixture.path).unwrap();
+    // A stop that names the positions is right too.
+    match fixture.run_feed(END_POSITION) {
+        Err(error) => assert!(error.to_string().contains("--resume-from"), "{error}"),
+        Ok(_) => {
+            let delivered = copy + &fs::read_to_string(&fixture.path).unwrap();
+            assert_eq!(delivered, format_lines(0..END_POSITION), "the feed skipped positions 2 and 3");
+        }
+    }
+}
+
 #[test]
 fn empty_file_of_an_earlier_rotation_repeats_nothing_after_a_released_cursor() {
     for (is_truncated, age_seconds) in [(false, 30), (false, 3600), (true, 30), (true, 3600)] {

@@ -3,9 +3,10 @@
 use std::io::{BufRead, Read};
 
 use anyhow::{Result, ensure};
-use attestlog_types::wire::MAX_REPLY_BYTES;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+
+use crate::proof_document::MAX_DOCUMENT_BYTES;
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -20,14 +21,14 @@ pub fn read_document(input: &mut impl BufRead) -> Result<Option<String>> {
             (length, _) => input.consume(length),
         }
     };
-    let (mut input, mut text) = (input.take(MAX_REPLY_BYTES as u64), String::new());
+    let (mut input, mut text) = (input.take(MAX_DOCUMENT_BYTES as u64), String::new());
     let result = if first_byte == b'{' {
         let object = Box::<RawValue>::deserialize(&mut serde_json::Deserializer::from_reader(&mut input));
         object.map(|object| text = object.get().into()).map_err(Into::into)
     } else {
         input.read_line(&mut text).map(|_| text.truncate(text.trim_end().len()))
     };
-    ensure!(input.limit() > 0, "it exceeds {MAX_REPLY_BYTES} bytes");
+    ensure!(input.limit() > 0, "it exceeds {MAX_DOCUMENT_BYTES} bytes");
     result?;
     // Stops before a file of another kind is rewritten.
     let is_hexadecimal = || text.trim_start_matches("0x").bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -56,6 +57,6 @@ mod tests {
         );
         assert!(read_documents("{}\n{\"a\": ").is_err());
         assert!(read_documents("[{}]").unwrap_err().to_string().contains("neither"));
-        assert!(read_documents(&"0".repeat(MAX_REPLY_BYTES)).unwrap_err().to_string().contains("exceeds"));
+        assert!(read_documents(&"0".repeat(MAX_DOCUMENT_BYTES)).unwrap_err().to_string().contains("exceeds"));
     }
 }

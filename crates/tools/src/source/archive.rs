@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::stored_proof::StoredProof;
@@ -15,7 +15,7 @@ use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
 use super::{EncodedBatch, LogAccess, OfferedState};
-use crate::chain::InvalidLog;
+use crate::chain::{IncompleteLog, InvalidLog};
 
 /// A batch is cut into spans, each read by one thread. A span covers several compressed frames, so
 /// that few frames are decompressed twice. A batch takes about 100 MB once it is decoded.
@@ -91,18 +91,25 @@ impl ArchiveAccess {
 
     fn convert_read_error(&self, error: StorageError) -> anyhow::Error {
         let pruned_height = self.reader.get_pruned_height();
-        match error {
-            StorageError::NotHeld { height } if height <= pruned_height => anyhow!(
-                "retention has pruned height {height}, and this log begins at height {}; read the node's archive, or a \
+        let (height, problem) = match error {
+            StorageError::NotHeld { height } if height <= pruned_height => (
+                height,
+                format!(
+                    "retention has pruned height {height}, and this log begins at height {}; read the node's archive, or a \
                  node without retention",
-                pruned_height + 1
+                    pruned_height + 1
+                ),
             ),
-            StorageError::NotHeld { height } if self.may_backfill => anyhow!(
-                "cannot read height {height}: the block is missing. It is not backfilled yet, an earlier retention has \
+            StorageError::NotHeld { height } if self.may_backfill => (
+                height,
+                format!(
+                    "cannot read height {height}: the block is missing. It is not backfilled yet, an earlier retention has \
                  pruned it, or its file was removed"
+                ),
             ),
-            error => convert_error(self.reader.narrow_damage(error)),
-        }
+            error => return convert_error(self.reader.narrow_damage(error)),
+        };
+        IncompleteLog { height, problem }.into()
     }
 
     fn find_height(&self, selector: BlockSelector) -> Result<u64> {
