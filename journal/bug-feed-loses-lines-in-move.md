@@ -15,8 +15,11 @@ because the kernel orders its events only after the data is visible, and does no
 **A failed attempt:** The first version counted any later read as having seen the write. An independent test lost lines beside `tail -F`, with a deletion before the close, and with
 `tar --remove-files`, which reads only the length that the file had when it opened it.
 
+**Two later faults,** found by the independent test of the clients at fa96976b. Events were dated when a block arrived, so a deletion during an outage of over 60 s seemed
+late, and a line was lost. It is now dated by the previous poll. And beside `tail -f`, a rename followed by `xz` stopped the feed. The first open after a rename now starts anew.
+
 **Cost:** `wc -l` and then `rm` on a busy feed stop it too. Each feed needs one inotify instance. A reader on another machine, another reader's
 open between the copy and the deletion, and a kill of the feed in that interval hide the copy. The file has no trace of a reader on another machine, or of one while the feed is
 down, and stopping after every deletion would break the documented rotation.
 
-**Tests:** `tests/cases/connectors/feed_loses_entries_in_*.py`, `deletion_stops_a_running_feed_only_if_a_reader_missed_a_write`. `copy_and_deletion_around_a_kill_lose_no_line` is expected to fail.
+**Tests:** `tests/cases/connectors/feed_loses_entries_in_*.py`, `deletion_stops_a_running_feed_only_if_a_reader_missed_a_write`, `crates/tools/src/feed/readers.rs`. `copy_and_deletion_around_a_kill_lose_no_line` is expected to fail.

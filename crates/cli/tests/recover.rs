@@ -9,7 +9,7 @@ use attestlog_consensus::{Core, create_recovery_records};
 use attestlog_storage::{RealFileSystem, StorageConfig, open_store};
 use attestlog_types::record::Record;
 use attestlog_types::testing::build_unexecuted_block;
-use attestlog_types::{Certificate, Phase, Vote};
+use attestlog_types::{Certificate, Hash, Phase, Vote};
 use common::Workspace;
 
 const RECOVER: &str = "recover verifier-0 --dir cluster --last-view 5 --accept-risk";
@@ -52,18 +52,23 @@ fn write_log_in_view(
         header = *block.get_header();
         store.writer.append(&[Record::Block(block.into())]).unwrap();
     }
-    let (committee, vote) =
-        (genesis.get_first_committee(), Vote { phase, view, height, block_hash: header.compute_hash() });
-    let sign_vote = |node| {
-        (node, vote.sign(committee, &directory.load_node_key(&committee.get_node(node).name).unwrap()))
-    };
-    let certificate = Certificate::new(vote, committee.get_verifiers().map(sign_vote));
+    let certificate =
+        sign_certificate(workspace, Vote { phase, view, height, block_hash: header.compute_hash() });
     let records = match phase {
         Phase::Attest => create_recovery_records(&store.recovered.safety, 1, Some(&certificate)),
         Phase::Commit => vec![Record::Finality(certificate)],
     };
     store.writer.append(&records).unwrap();
     store.writer.sync().unwrap();
+}
+
+fn sign_certificate(workspace: &Workspace, vote: Vote) -> Certificate {
+    let directory = workspace.open_directory("cluster");
+    let committee = directory.load_genesis().unwrap().get_first_committee().clone();
+    let sign_vote = |node| {
+        (node, vote.sign(&committee, &directory.load_node_key(&committee.get_node(node).name).unwrap()))
+    };
+    Certificate::new(vote, committee.get_verifiers().map(sign_vote))
 }
 
 #[test]
@@ -76,6 +81,22 @@ fn lock_that_no_node_would_execute_is_refused() {
     );
     let workspace = create_cluster(depth + 1, Phase::Attest);
     workspace.expect_error(RECOVER, "(held by verifier-1) is too far above");
+    assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 1 "));
+}
+
+#[test]
+fn lock_without_its_block_is_refused_if_a_verifier_would_spread_it() {
+    let workspace = create_cluster(3, Phase::Commit);
+    let directory = workspace.open_directory("cluster");
+    let (genesis, path) =
+        (directory.load_genesis().unwrap(), directory.get_data_directory("verifier-1").unwrap());
+    let vote = Vote { phase: Phase::Attest, view: 1, height: 4, block_hash: Hash::ZERO };
+    let records = create_recovery_records(&Default::default(), 1, Some(&sign_certificate(&workspace, vote)));
+    let mut store = open_store(Arc::new(RealFileSystem), &path, genesis, StorageConfig::default()).unwrap();
+    store.writer.append(&records).unwrap();
+    store.writer.sync().unwrap();
+    drop(store);
+    workspace.expect_error(RECOVER, "the lock of height 4 (held by verifier-1) would stop the log");
     assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 1 "));
 }
 

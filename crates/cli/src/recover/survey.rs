@@ -133,16 +133,8 @@ impl<'a> Survey<'a> {
         let request = Message::CertificatesRequest;
         let certificates =
             self.peers.collect_replies(&nodes, &request, REPLY_TIMEOUT, usize::MAX, parse_certificates);
-        // Height 0 has no block, so every node replies with its final height.
-        let request = Message::FinalBlocksRequest { from_height: 0, max_blocks: 1 };
-        let parse_height = |message| match message {
-            Message::BlocksUnavailable { final_height, .. } => Some(final_height),
-            _ => None,
-        };
         let nodes = certificates.keys().copied().collect();
-        for (node, height) in
-            self.peers.collect_replies(&nodes, &request, REPLY_TIMEOUT, usize::MAX, parse_height)
-        {
+        for (node, height) in self.fetch_final_heights(&nodes) {
             self.running_nodes.insert(node);
             let name = &committee.get_node(node).name;
             let head = self.fetch_final_header(node, height);
@@ -162,6 +154,16 @@ impl<'a> Survey<'a> {
                 ));
             }
         }
+    }
+
+    fn fetch_final_heights(&self, nodes: &BTreeSet<NodeIndex>) -> BTreeMap<NodeIndex, u64> {
+        // Height 0 has no block, so every node replies with its final height.
+        let request = Message::FinalBlocksRequest { from_height: 0, max_blocks: 1 };
+        let parse_height = |message| match message {
+            Message::BlocksUnavailable { final_height, .. } => Some(final_height),
+            _ => None,
+        };
+        self.peers.collect_replies(nodes, &request, REPLY_TIMEOUT, usize::MAX, parse_height)
     }
 
     fn fetch_final_header(&self, node: NodeIndex, height: u64) -> Result<Header> {
@@ -332,7 +334,7 @@ impl<'a> Survey<'a> {
     }
 
     /// Returns the highest-ranking certificate whose blocks some node holds. A lock without its blocks would stop
-    /// the log forever, and is passed over. A finality certificate without them is an error.
+    /// the log forever, so it is an error if a holder would spread it. So is a finality certificate without them.
     pub fn select_lock(&mut self) -> Result<Option<AdoptedLock>> {
         let (mut candidates, mut final_height) = (BTreeMap::<Vote, (Certificate, Vec<String>)>::new(), 0);
         let mut add_candidate = |certificate: &Certificate, holder: &str| {
@@ -371,8 +373,23 @@ impl<'a> Survey<'a> {
                 "height {height} is final (its certificate is held by {holder_list}), but no reachable node supplies the \
                  blocks above height {final_height}. Start a node that has them. {DISCARD_ADVICE}"
             );
+            // Nodes do not serve the block of a lock that has become final since the survey.
+            let has_resumed =
+                || self.fetch_final_heights(&self.running_nodes).values().any(|it| *it > certified_height);
+            ensure!(
+                !holders.iter().any(|name| self.would_spread_lock(name)) || has_resumed(),
+                "the lock of height {height} (held by {holder_list}) would stop the log, because no reachable node supplies \
+                 its blocks above height {final_height}. Start a node that has them. {DISCARD_ADVICE}"
+            );
         }
         Ok(None)
+    }
+
+    /// Returns whether the node `name` runs, or may have to, before the log resumes. The recovery replaces the own lock.
+    fn would_spread_lock(&self, name: &str) -> bool {
+        let Membership { committee, own, .. } = &self.sources.membership;
+        let node = committee.find_node(name).filter(|node| *node != own.id);
+        node.is_some_and(|node| self.running_nodes.contains(&node) || committee.is_verifier(node))
     }
 
     /// Catch-up fetches the blocks up to `final_height`.
