@@ -8,6 +8,6 @@
 
 **Fix.** The proof is refused if the head is later, and its signers with unchanged keys are a third of the new stake.
 
-**What remains.** A starting client has no head to compare, and a change of most keys leaves no such signers. Stop the node, and delete `epochs.bin`.
+**What remained.** A starting client has no head to compare: [bug-new-client-adopts-dropped-epoch.md](bug-new-client-adopts-dropped-epoch.md).
 
-**Test.** `tests/cases/connectors/returning_observer_stops_running_gateway.py`. `replaced_epoch_stops_new_clients.py` is expected to fail.
+**Test.** `tests/cases/connectors/returning_observer_stops_running_gateway.py`.

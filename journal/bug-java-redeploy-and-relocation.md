@@ -11,4 +11,4 @@ still run its destructors. The error for a relocated package says to exclude it.
 
 **Cost.** Each class loader's copy of the library stays mapped.
 
-**Test.** `clients/tests/java/JavaCases.java`, `clients/tests/test_java_cluster.py`.
+**Test.** `clients/tests/java/JavaCases.java`, `clients/tests/test_java_cluster.py`. The latter has expected failures for the mapped copies and for relocation.

@@ -12,8 +12,7 @@ other servers for a newer certified block instead. A conflicting header that is 
 
 **Cost.** One query for each connection, or for each node URL of a package every 5 s while it reads old blocks. Up to 1 s more while the log is stopped and most verifiers are silent.
 
-**What remains.** A lying node can show the current head and still serve a replaced block, and so can an honest one if no verdict arrives within 1 s. Only a hash path from the head to
-each old block would close that, which takes a further query and about 20 header reads for each block of a lookup.
+**What remained.** A node that lies about its head, and a log without a new block: [bug-liar-serves-replaced-blocks.md](bug-liar-serves-replaced-blocks.md).
 
 **Failed attempt.** A package first checked gateways too. Their status is slow while the log is stopped, so calls with a short timeout got no answer (`cli/tests/faulty_replies`).
 

@@ -10,6 +10,7 @@
 are a third of the stake, the restore is proven: reads fail with `LogDiverged`, and the client forgets the lost epochs, so submissions continue.
 
 **Cost.** If the lost change replaced the verifiers' keys, retired keys could have forged that certificate. The client then changes no state, and reports `LogDiverged` at the timeout of a read
-that no server answers. Its payments stay `pending`, with that diagnosis.
+that no server answers. Its payments stay `pending`, with that diagnosis. That stays open: a server with retired keys sends the same messages,
+so accepting their receipts would let it forge `committed`.
 
-**Test.** `tests/cases/connectors/package_misses_restore_of_earlier_epoch.py`.
+**Test.** `tests/cases/connectors/package_misses_restore_of_earlier_epoch.py`. `package_pays_pending_after_restore_of_old_keys.py` is expected to fail.

@@ -11,4 +11,5 @@ latest start that verifiers with a third of the stake support.
 
 **Cost.** Two fields in the holdings. The id stays `pending` if the verifiers have restarted too since that node stopped, or if it runs 0.2.0.
 
-**Tests.** The case `restarted_gateway_keeps_pruned_id_pending`, and `crates/client/src/reader/retention.rs`.
+**Tests.** The case `restarted_gateway_keeps_pruned_id_pending`, and `crates/client/src/reader/retention.rs`. `restarted_cluster_keeps_pruned_id_pending` is expected to fail:
+its fix needs the nodes to store their peers' statements.

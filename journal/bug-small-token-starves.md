@@ -14,4 +14,5 @@ Beside the same load on a busy machine, all 15,000 then committed, in at most 1.
 
 **Cost.** Each turn scans the waiting tokens. The rest of a split request still waits for its first sequencer, and holds the others back for up to 500 ms.
 
-**Tests.** `stress/small_token_starves_behind_bulk_token`, and those in `client/src/submitter/backlog.rs`.
+**Tests.** `stress/small_token_starves_behind_bulk_token`, and those in `client/src/submitter/backlog.rs`. The wait is an expected failure in
+`client/tests/mock_cluster/split_requests.rs`.

@@ -6,8 +6,17 @@ from functools import partial
 
 import pytest
 from attestlog import LogDivergedError, UnavailableError, create_transfer
-from mock_server import SELECTORS, MockLog, create_client, encode_answer
-from proof_builder import GENESIS, build_proof, compute_digest, compute_hash, encode_header, encode_list, sign_digest
+from mock_server import SELECTORS, MockLog, create_client, encode_answer, serve_proofs
+from proof_builder import (
+    GENESIS,
+    build_header,
+    build_proof,
+    compute_digest,
+    compute_hash,
+    encode_header,
+    encode_list,
+    sign_digest,
+)
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
 UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (3, 7, 8))
@@ -21,9 +30,9 @@ def append_after_pause(log, client, pause_us, block_count=1):
     client.read_block(log.headers[-1].height)
 
 
-def drop_last_block(log, client):
+def drop_last_block(log, client, block_count=3):
     log.restore_height(log.headers[-1].height - 1)
-    append_after_pause(log, client, SHORT_PAUSE_US, block_count=2)
+    append_after_pause(log, client, SHORT_PAUSE_US, block_count)
 
 
 def withhold_old_headers(log, reply):
@@ -55,6 +64,20 @@ def test_server_that_lacks_the_dropped_block_does_not_hide_a_restore(start_serve
     drop_last_block(log, client)
     with pytest.raises(LogDivergedError):
         client.read_head()
+
+
+def test_lookup_that_finds_a_receipt_reports_a_restore(start_server):
+    def get_reply(request):
+        return serve_proofs(proof) if request.query == "Lookup" else log.get_reply(request)
+
+    log, transfer = MockLog(), create_transfer(1, 2, 3)
+    client = create_client(start_server(get_reply=get_reply))
+    append_after_pause(log, client, 0)
+    drop_last_block(log, client)
+    proof = build_proof(transfer, parent=log.headers[-1])
+    log.headers.append(build_header(log.headers[-1]))
+    with pytest.raises(LogDivergedError):
+        client.look_up_outcomes([transfer])
 
 
 def test_read_does_not_need_an_old_header_whose_holder_is_down(start_server):
@@ -146,14 +169,14 @@ def test_follower_with_a_pruned_cursor_stops_at_retained_replacements(start_serv
         next(create_client(server, timeout=5).follow_log(cursor=follower.cursor))
 
 
-@KNOWN_ISSUE
-def test_follower_whose_last_position_is_pruned_notices_a_restore(start_server):
+@pytest.mark.parametrize("gap_length", [0, pytest.param(1, marks=KNOWN_ISSUE)])
+def test_follower_whose_last_position_is_pruned_notices_a_restore(start_server, gap_length):
     def get_reply(request):
         if request.query == "Blocks":
             is_pruned = struct.unpack_from("<Q", request.body, 9)[0] <= pruned_height
         else:
             is_position = SELECTORS[request.body[9]] == "Position"
-            is_pruned = is_position and int.from_bytes(request.body[10:], "little") < pruned_height
+            is_pruned = is_position and int.from_bytes(request.body[10:], "little") < min(pruned_height, 2)
         return PRUNED_REPLY if is_pruned else log.get_reply(request)
 
     log, pruned_height = MockLog(1, 1), 0
@@ -161,18 +184,18 @@ def test_follower_whose_last_position_is_pruned_notices_a_restore(start_server):
     follower = create_client(server).follow_log(1)
     next(follower)
     log.restore_height(1)
-    log.append_blocks(1, 1)
-    pruned_height = 2
+    log.append_blocks(1, *[0] * gap_length, 1)
+    pruned_height = 2 + gap_length
     with pytest.raises(LogDivergedError):
         next(create_client(server).follow_log(cursor=follower.cursor))
 
 
-@KNOWN_ISSUE
-def test_restore_is_noticed_while_the_holder_of_the_replaced_height_is_down(start_server):
+@pytest.mark.parametrize("gap_length", [0, pytest.param(1, marks=KNOWN_ISSUE)])
+def test_restore_is_noticed_while_the_holder_of_the_replaced_height_is_down(start_server, gap_length):
     log = MockLog()
     client = create_client(start_server(get_reply=withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
     append_after_pause(log, client, 0)
-    drop_last_block(log, client)
+    drop_last_block(log, client, block_count=2 + gap_length)
     with pytest.raises(LogDivergedError):
         client.read_head()
 
@@ -198,3 +221,9 @@ def test_renewal_confirms_no_receipt_whose_holder_is_down(start_server):
     proof = build_proof(create_transfer(1, 2, 3))
     with pytest.raises(UnavailableError):
         create_client(start_server(get_reply=get_reply), timeout=1).renew_receipt(proof.encode_range_receipt())
+
+
+def test_node_that_cannot_decode_a_signed_round_is_unavailable(start_server):
+    node = start_server(503, prove_freshness=lambda request: 400, confirm_epoch=lambda request: 503)
+    with pytest.raises(UnavailableError):
+        create_client(start_server(503, confirm_epoch=None), nodes=[node], timeout=2).read_head()

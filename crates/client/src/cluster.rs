@@ -24,7 +24,7 @@ use tokio::time::Instant;
 pub(crate) use epochs::{has_current_signers, send_single_query};
 
 use crate::finality_verifier::FinalityVerifier;
-use crate::reader::Connections;
+use crate::reader::{Connections, HeaderPresence};
 use crate::{LogChange, NodeError};
 
 pub(crate) struct Cluster {
@@ -53,6 +53,7 @@ pub(crate) struct Cluster {
     log_change: OnceLock<LogChange>,
     /// Held by the task of `start_epoch_check`.
     epoch_check_lock: Arc<tokio::sync::Mutex<()>>,
+    boundary_check: replaced_epoch::BoundaryCheck,
     /// Held by the task of `start_header_check`.
     header_check_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -81,6 +82,7 @@ impl Cluster {
             latest_finality: watch::Sender::new(None),
             log_change: OnceLock::new(),
             epoch_check_lock: Arc::default(),
+            boundary_check: Default::default(),
             header_check_lock: Arc::default(),
         }
     }
@@ -211,7 +213,7 @@ impl Cluster {
         {
             let connections = Connections::new(self.clone());
             runtime.spawn(async move {
-                if connections.find_header_in_log(&known).await == Some(false) {
+                if connections.find_header_in_log(&known).await == Some(HeaderPresence::Contradicted) {
                     connections.cluster.record_log_change(LogChange::Replaced { height: known.height });
                 }
                 tokio::time::sleep(replaced_epoch::CHECK_INTERVAL).await;
@@ -282,6 +284,13 @@ impl Cluster {
 
 pub(crate) fn describe_replaced_log(height: u64) -> NodeError {
     NodeError::InvalidReply(format!("its block at height {height} is of a log that a restore has replaced"))
+}
+
+/// Transient, since the verifiers may still be adopting that node's blocks after a recovery.
+pub(crate) fn describe_unreached_height(height: u64) -> NodeError {
+    NodeError::Unreachable(format!(
+        "it has a block at height {height}, which a quorum of verifiers has not reached, as after a restore that it missed"
+    ))
 }
 
 /// Returns the query for `check_header_reply`. Send it with `known.height` as `min_height`.

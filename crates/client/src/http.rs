@@ -27,6 +27,7 @@ mod epochs;
 mod error;
 mod evidence;
 mod follower;
+mod fork_safe_lock;
 mod freshness;
 mod keyed;
 mod keyed_members;
@@ -63,6 +64,7 @@ pub use verifier::{ProofVerifier, decode_proof};
 
 use crate::clock::ClusterClock;
 use crate::get_cluster_time_us;
+use crate::stated_pauses::StatedPauses;
 
 /// Holds the cluster id of the genesis that a client trusts. A gateway of another cluster refuses its submissions.
 pub const CLUSTER_HEADER: &str = "attestlog-cluster";
@@ -128,6 +130,9 @@ struct Trust {
     verified_height: Arc<AtomicU64>,
     continuity: Arc<continuity::LogContinuity>,
     epoch_confirmer: epochs::EpochConfirmer,
+    boundary_check: replaced_epoch::BoundaryCheck,
+    /// By the URL of a node.
+    stated_pauses: StatedPauses<String>,
     /// The size of the next request for blocks. All servers share it, as they may share a slow link.
     run_bytes: AtomicU32,
     signer: Option<(SignerIndex, SigningKey)>,
@@ -183,6 +188,8 @@ impl Client {
             verified_height,
             continuity,
             epoch_confirmer: Default::default(),
+            boundary_check: Default::default(),
+            stated_pauses: Default::default(),
             run_bytes: blocks::RUN_BYTES.into(),
             signer: config.signer,
             key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),

@@ -46,6 +46,7 @@ use connection::NodeConnection;
 pub(crate) use connections::Connections;
 use failover::Verdict;
 use fresh::ClientTransport;
+pub(crate) use replaced_log::HeaderPresence;
 
 /// Long enough for a node to report that `min_height` was not reached.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64 + 500);

@@ -3,7 +3,10 @@
 import contextlib
 import re
 import shutil
+import threading
 import time
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from case_support import IS_CONTROL, wait_until
@@ -11,10 +14,34 @@ from connectors_support import SHORT_ID_WINDOW, run_command, send_request, start
 
 OBSERVER, LOST_AMOUNT = "observer-0", 500
 UNUSED_PORT_OFFSET = 50
+STATUS_QUERY = b"\0"
 
 
 def get_url(status, name):
     return next(node["url"] for node in status["nodes"] if node["name"] == name)
+
+
+@contextlib.contextmanager
+def start_head_hiding_proxy(url):
+    """Yields the URL of a node that is like the one at `url`, but refuses the binary query for its status."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            request, status_code, body = self.rfile.read(int(self.headers["Content-Length"])), 503, b""
+            with contextlib.suppress(OSError), contextlib.closing(HTTPConnection(url.split("//")[1])) as connection:
+                if request[8:] != STATUS_QUERY:
+                    connection.request("POST", self.path, request, dict(self.headers))
+                    response = connection.getresponse()
+                    status_code, body = response.status, response.read()
+            with contextlib.suppress(OSError):
+                self.send_response_only(status_code)
+                self.end_headers()
+                self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
 
 
 def cut_peer_links():
@@ -34,11 +61,11 @@ def cut_peer_links():
 
 
 @contextlib.contextmanager
-def start_restored_cluster(is_replaced_log_longer=False):
+def start_restored_cluster(is_replaced_log_longer=False, run_before_first_block=None):
     """Yields the status and the payment that the restore dropped, once the new log has later blocks.
 
     The new log is also longer, unless `is_replaced_log_longer`. The gateway is stopped.
-    With --control, so is the observer.
+    With --control, so is the observer. `run_before_first_block` gets the status while only the verifiers run.
     """
     with start_cluster("--stakes=4,3,3,3", *SHORT_ID_WINDOW) as status:
         run_command("cluster", "stop", OBSERVER)
@@ -67,6 +94,11 @@ def start_restored_cluster(is_replaced_log_longer=False):
                 run_command("restore", name, "--input=backup")
             for index in range(3):
                 run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30", f"--without={OBSERVER}")
+            if run_before_first_block:
+                for name in filter(lambda name: name.startswith("verifier"), list(names)):
+                    run_command("cluster", "start", name)
+                    names.remove(name)
+                run_before_first_block(status)
             for name in names:
                 run_command("cluster", "start", name)
 

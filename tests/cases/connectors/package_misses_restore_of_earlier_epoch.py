@@ -16,7 +16,7 @@ from connectors_support import run_command, run_json, start_cluster, submit_tran
 LAST_VIEW = 10_000_000_030 if IS_CONTROL else 30
 
 
-def restore_cluster(status):
+def restore_cluster(status, last_view=LAST_VIEW):
     run_command("cluster", "down", "--grace-period=1s")
     for path in list(Path("cluster").rglob("epochs.bin")):
         path.unlink()
@@ -24,7 +24,7 @@ def restore_cluster(status):
         shutil.rmtree(Path("cluster/data", node["name"]))
         run_command("restore", node["name"], "--input=backup")
     for index in range(3):
-        run_command("recover", f"verifier-{index}", "--accept-risk", f"--last-view={LAST_VIEW}")
+        run_command("recover", f"verifier-{index}", "--accept-risk", f"--last-view={last_view}")
     run_command("cluster", "up")
 
 

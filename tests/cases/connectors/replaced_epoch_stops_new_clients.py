@@ -1,7 +1,8 @@
 """Clients that start after a restore must use the new log, also if the lost blocks include an epoch change.
 
 The trigger is one honest observer that still runs with the replaced log and reaches no peer. --control stops it.
-Every `epochs.bin` is deleted before the restore.
+Every `epochs.bin` is deleted before the restore. So that no race decides, `compare` asks every node for its epochs
+before the gateway starts, and the package reaches the observer through a proxy that hides its stale head.
 """
 
 import logging
@@ -11,12 +12,10 @@ from pathlib import Path
 import attestlog
 import isolated_observer_support as support
 from case_support import create_id, poll_until, run_case
-from connectors_support import create_client_directory, run_command, send_request, submit_transfer
+from connectors_support import run_command, send_request, submit_transfer
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 
-ATTEMPT_COUNT = 5
 cut_peer_links = support.cut_peer_links
 
 
@@ -43,24 +42,23 @@ def find_faults():
     support.submit_transfer, support.cut_peer_links = change_epoch_before_lost_payment, cut_links_and_delete_epoch_files
     with support.start_restored_cluster() as (status, lost_payment):
         genesis, token, faults = attestlog.Genesis.load_file("cluster/genesis.json"), status["token"], []
-        urls = [support.get_url(status, name) for name in [support.OBSERVER, *(f"verifier-{i}" for i in range(4))]]
-        client = attestlog.Client(genesis, node_urls=urls, node_token=token, timeout=8)
-        [outcome] = client.look_up_outcomes([uuid.UUID(lost_payment["id"])])
-        if outcome.status is attestlog.Status.COMMITTED:
-            faults.append("a new package client reports the dropped payment as committed")
-        results = [
-            run_command("balance", "2", directory=create_client_directory(f"client-{index}"), check=False)
-            for index in range(ATTEMPT_COUNT)
-        ]
-        if errors := [result.stderr.splitlines()[-1][:110] for result in results if result.returncode]:
-            faults.append(f"{len(errors)} of {ATTEMPT_COUNT} new `balance` commands failed: {errors[0]}")
+        with support.start_head_hiding_proxy(support.get_url(status, support.OBSERVER)) as proxy_url:
+            urls = [proxy_url, *(support.get_url(status, f"verifier-{index}") for index in range(4))]
+            client = attestlog.Client(genesis, node_urls=urls, node_token=token)
+            [outcome] = client.look_up_outcomes([uuid.UUID(lost_payment["id"])])
+        if outcome.status is attestlog.Status.COMMITTED or not client.checkpoint.startswith("0:"):
+            faults.append(f"a new package calls the dropped payment {outcome.status}, at {client.checkpoint}")
+        run_command("compare", check=False)
+        if paths := list(map(str, Path("cluster").rglob("epochs.bin"))):
+            faults.append(f"the dropped epoch is stored in {paths}")
+        if (result := run_command("balance", "2", check=False)).returncode:
+            faults.append(f"`balance` failed: {result.stderr.splitlines()[-1][:110]}")
         run_command("cluster", "start", "gateway", check=False)
         poll_until(lambda: send_request(status["gateway_url"], "/health/ready", token)[0] != 200, 4)
         body = {"transfers": [{"id": create_id(), "debit": "3", "credit": "4", "amount": "7"}]}
         status_code, reply = send_request(status["gateway_url"], "/v1/transfers", token, body)
         if status_code != 200 or reply["results"][0]["status"] != "committed":
             faults.append(f"a payment through a new gateway got {status_code}: {str(reply.get('detail', reply))[:90]}")
-        print("epoch files:", list(map(str, Path().rglob("epochs.bin"))))
         return faults
 
 

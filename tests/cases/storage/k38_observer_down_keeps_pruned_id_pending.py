@@ -9,7 +9,7 @@ from case_support import IS_CONTROL, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 
-def find_faults(restarts_gateway=False):
+def find_faults(restarts_gateway=False, restarts_nodes=False):
     with create_cluster(observer_count=2, options=SHORT_WINDOW_OPTIONS) as cluster:
         for name in cluster.nodes:
             cluster.write_settings(name, PRUNING_SETTINGS)
@@ -22,6 +22,13 @@ def find_faults(restarts_gateway=False):
         time.sleep(6)
         if not IS_CONTROL:
             cluster.stop_process("observer-1")
+        if restarts_nodes:
+            names = [name for name in cluster.nodes if name in cluster.processes]
+            for name in names:
+                cluster.stop_process(name)
+            for name in names:
+                cluster.start_process(name)
+            cluster.wait_until_ready(names)
         if restarts_gateway:
             cluster.stop_process("gateway")
             cluster.start_process("gateway")

@@ -49,33 +49,26 @@ impl Cluster {
         result
     }
 
-    /// Verifies and adopts `proofs`. An error keeps those before the invalid one.
-    pub fn add_epoch_proofs(&self, proofs: Vec<Arc<EpochProof>>) -> Result<(), VerifyError> {
-        let mut result = Ok(());
-        let head = self.get_latest_finality();
+    /// Verifies and adopts `proofs`. An invalid one keeps those before it.
+    pub async fn add_epoch_proofs(self: &Arc<Self>, proofs: Vec<Arc<EpochProof>>) -> Result<(), NodeError> {
+        let mut candidate = self.get_epochs();
+        let previous_epoch = candidate.get_latest().epoch;
+        let result = extend_epochs(&mut candidate, &proofs, self.get_latest_finality().as_deref());
+        if candidate.get_latest().epoch > previous_epoch {
+            // Boxed, since it is rare and would enlarge the future of every read.
+            Box::pin(self.check_new_boundary(candidate.clone())).await?;
+            self.adopt_epoch_proofs(candidate.get_proofs(previous_epoch))?;
+        }
+        Ok(result?)
+    }
+
+    fn adopt_epoch_proofs(&self, proofs: &[Arc<EpochProof>]) -> Result<(), VerifyError> {
+        let (mut result, head) = (Ok(()), self.get_latest_finality());
         let has_advanced = self.epochs.send_if_modified(|epochs| {
             let previous_epoch = epochs.get_latest().epoch;
-            result = epochs.append_proofs(proofs);
-            // A node may have kept the proof of a boundary that a restore replaced. If the proofs retire the keys
-            // that certified `head`, they count nevertheless, because those keys may have forged it.
-            if let Some(head) = &head
-                && epochs
-                    .get_proof(previous_epoch)
-                    .is_some_and(|proof| proof.contradicts_header(&head.header))
-                && (epochs.check_current_keys(head.header.epoch).is_ok()
-                    || head.header.timestamp_us > epochs.get_latest().get_base_header().timestamp_us
-                        && has_current_signers(epochs, head))
-            {
-                epochs.truncate_epochs(previous_epoch);
-                result = Err(VerifyError::InvalidEpochProof { epoch: previous_epoch });
-            }
+            result = extend_epochs(epochs, proofs, head.as_deref());
             epochs.get_latest().epoch > previous_epoch
         });
-        if let Err(error @ VerifyError::ConflictingBoundaries { .. }) = &result {
-            tracing::error!(
-                "{error}; compare the checkpoint of `attestlog epoch status` with the published one"
-            );
-        }
         if has_advanced {
             let epochs = self.get_epochs();
             tracing::debug!(checkpoint = %epochs.get_checkpoint(), "the cluster is in a new epoch");
@@ -91,27 +84,25 @@ impl Cluster {
 
     /// Handles `ServerMessage::Epoch` from `node`.
     pub async fn handle_epoch_notice(
-        &self,
+        self: &Arc<Self>,
         node: NodeIndex,
         proof: Arc<EpochProof>,
     ) -> Result<(), NodeError> {
-        match self.add_epoch_proofs(vec![proof]) {
-            Err(VerifyError::UnknownEpoch { .. }) => {
-                self.fetch_epochs(&self.find_node_address(node)?.0).await
-            }
-            result => Ok(result?),
+        if proof.boundary.epoch > self.get_epoch() {
+            return self.fetch_epochs(&self.find_node_address(node)?.0).await;
         }
+        self.add_epoch_proofs(vec![proof]).await
     }
 
     /// Adopts the proofs that the node at `address` holds.
-    pub async fn fetch_epochs(&self, address: &str) -> Result<(), NodeError> {
+    pub async fn fetch_epochs(self: &Arc<Self>, address: &str) -> Result<(), NodeError> {
         loop {
             let (epoch, keys) = (self.get_epoch(), self.find_expected_key(address));
             let fetch = fetch_epoch_proofs(address, keys, self.genesis.get_cluster_id(), &self.token, epoch);
             let proofs = fetch.await?;
             // A reply holds a limited number. The others came from this call only if it made progress.
             let is_last_page = proofs.last().is_none_or(|proof| proof.boundary.epoch < epoch);
-            self.add_epoch_proofs(proofs)?;
+            self.add_epoch_proofs(proofs).await?;
             if is_last_page {
                 return Ok(());
             }
@@ -119,7 +110,7 @@ impl Cluster {
     }
 
     /// Asks `addresses` for later epochs, except those that were asked recently. Waits for a search in progress.
-    pub async fn search_epochs(&self, addresses: Vec<String>) {
+    pub async fn search_epochs(self: &Arc<Self>, addresses: Vec<String>) {
         let search_address = async |address: String| {
             let last_time = self.search_times.lock().entry(address.clone()).or_default().clone();
             let mut last_time = last_time.lock().await;
@@ -166,6 +157,31 @@ impl Cluster {
             self.get_committee().get_nodes().filter_map(|node| self.find_node_address(node).ok());
         members.find(|(other, _)| other == address).map_or(PublicKey([0; 32]), |(_, key)| key)
     }
+}
+
+/// Appends `proofs` to `epochs`, unless the verified `head` shows that a restore has dropped them.
+fn extend_epochs(
+    epochs: &mut EpochChain,
+    proofs: &[Arc<EpochProof>],
+    head: Option<&FinalityProof>,
+) -> Result<(), VerifyError> {
+    let previous_epoch = epochs.get_latest().epoch;
+    let result = epochs.append_proofs(proofs.iter().cloned());
+    // A node may have kept the proof of a boundary that a restore replaced. If the proofs retire the keys
+    // that certified `head`, they count nevertheless, because those keys may have forged it.
+    if let Some(head) = head
+        && epochs.get_proof(previous_epoch).is_some_and(|proof| proof.contradicts_header(&head.header))
+        && (epochs.check_current_keys(head.header.epoch).is_ok()
+            || head.header.timestamp_us > epochs.get_latest().get_base_header().timestamp_us
+                && has_current_signers(epochs, head))
+    {
+        epochs.truncate_epochs(previous_epoch);
+        return Err(VerifyError::InvalidEpochProof { epoch: previous_epoch });
+    }
+    if let Err(error @ VerifyError::ConflictingBoundaries { .. }) = &result {
+        tracing::error!("{error}; compare the checkpoint of `attestlog epoch status` with the published one");
+    }
+    result
 }
 
 /// Returns whether those signers of the verified `proof` whose keys are still current include a correct verifier.

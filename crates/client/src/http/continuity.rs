@@ -4,7 +4,7 @@
 //! balancers. But a restore leaves a pause between block times. So a read checks the header before each pause again.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::Header;
@@ -14,6 +14,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::error::ServerError;
+use super::fork_safe_lock::ForkSafeLock;
 use super::server::Server;
 use super::{Client, ClientError, OutcomeReport};
 use crate::{LogChange, Outcome, PendingCause, ReadError};
@@ -28,10 +29,12 @@ const MAX_UNCHECKED_HEADERS: usize = 64;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a read waits for the other servers, once its own has shown the block.
 const COMPARISON_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a lookup without an expired id waits for the check.
+const OPTIONAL_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct LogContinuity(Mutex<State>);
+pub(super) struct LogContinuity(ForkSafeLock<State>);
 
 #[derive(Clone, Default)]
 struct State {
@@ -46,49 +49,51 @@ impl State {
     fn iter_waiting_headers(&self) -> impl DoubleEndedIterator<Item = Header> {
         self.unchecked.iter().filter(|(_, retry_time)| retry_time.is_none()).map(|(header, _)| *header)
     }
-}
-
-impl LogContinuity {
-    fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder panics")
-    }
 
     /// A replaced log has only earlier timestamps, so a server that still holds one cannot stop the client.
     /// Returns the headers that must be checked now.
-    fn record_header(&self, header: &Header) -> Vec<Header> {
-        let (state, mut due_headers) = (&mut *self.lock_state(), Vec::new());
-        if let Some((latest, _)) = state.latest {
+    fn record_header(&mut self, header: &Header) -> Vec<Header> {
+        let mut due_headers = Vec::new();
+        if let Some((latest, _)) = self.latest {
             let pause_us = header.timestamp_us.saturating_sub(latest.timestamp_us);
             if pause_us == 0 {
                 // Then one of the two is of a replaced log, and it may be `latest` if that was dated ahead.
                 let is_inconsistent = header.height >= latest.height && *header != latest;
-                if is_inconsistent && state.unchecked.iter().all(|(known, _)| *known != latest) {
-                    state.unchecked.push_back((latest, None));
+                if is_inconsistent && self.unchecked.iter().all(|(known, _)| *known != latest) {
+                    self.unchecked.push_back((latest, None));
                 }
                 return due_headers;
-            } else if header.height <= latest.height {
-                state.replaced_height.get_or_insert(latest.height);
+            } else if !may_descend_from(header, &latest) {
+                self.replaced_height.get_or_insert(latest.height);
             } else if Duration::from_micros(pause_us) >= MIN_PAUSE {
-                state.unchecked.drain(..(state.unchecked.len() + 1).saturating_sub(MAX_UNCHECKED_HEADERS));
-                state.unchecked.push_back((latest, None));
+                self.unchecked.drain(..(self.unchecked.len() + 1).saturating_sub(MAX_UNCHECKED_HEADERS));
+                self.unchecked.push_back((latest, None));
                 // Two for each new one, so that the list shrinks again after failures.
-                due_headers.extend(state.iter_waiting_headers().rev().skip(MAX_WAITING_HEADERS).take(2));
+                due_headers.extend(self.iter_waiting_headers().rev().skip(MAX_WAITING_HEADERS).take(2));
             }
         }
-        state.latest = Some((*header, Instant::now()));
+        self.latest = Some((*header, Instant::now()));
         due_headers
     }
+}
 
+/// Returns whether a log can hold `header` after `earlier`, as far as the two show.
+fn may_descend_from(header: &Header, earlier: &Header) -> bool {
+    header.height > earlier.height
+        && (header.height > earlier.height + 1 || header.parent_hash == earlier.compute_hash())
+}
+
+impl LogContinuity {
     pub fn get_latest_header(&self) -> Option<Header> {
-        self.lock_state().latest.map(|(header, _)| header)
+        self.0.read_value(|state| state.latest.map(|(header, _)| header))
     }
 
     pub fn record_replacement(&self, height: u64) {
-        self.lock_state().replaced_height.get_or_insert(height);
+        self.0.update_value(|state| state.replaced_height = state.replaced_height.or(Some(height)));
     }
 
     fn check_log_unchanged(&self) -> Result<(), ClientError> {
-        let Some(height) = self.lock_state().replaced_height else { return Ok(()) };
+        let Some(height) = self.0.read_value(|state| state.replaced_height) else { return Ok(()) };
         let cause = ReadError::LogChanged(LogChange::Replaced { height });
         Err(ClientError::LogDiverged(format!(
             "{cause}; reconcile this client's receipts, and create a new client"
@@ -97,14 +102,16 @@ impl LogContinuity {
 
     /// Returns the headers whose check a read waits for, and those whose next check is due.
     fn take_due_headers(&self) -> (Vec<Header>, Vec<Header>) {
-        let (state, now, mut retried_headers) = (&mut *self.lock_state(), Instant::now(), Vec::new());
-        for (header, retry_time) in &mut state.unchecked {
-            if retry_time.is_some_and(|time| time <= now) {
-                *retry_time = Some(now + RETRY_INTERVAL);
-                retried_headers.push(*header);
+        let (now, mut retried_headers) = (Instant::now(), Vec::new());
+        self.0.update_value(|state| {
+            for (header, retry_time) in &mut state.unchecked {
+                if retry_time.is_some_and(|time| time <= now) {
+                    *retry_time = Some(now + RETRY_INTERVAL);
+                    retried_headers.push(*header);
+                }
             }
-        }
-        (state.iter_waiting_headers().collect(), retried_headers)
+            (state.iter_waiting_headers().collect(), retried_headers)
+        })
     }
 }
 
@@ -119,7 +126,7 @@ enum HeldHeader {
 impl Server {
     /// Call it with each verified header of a reply.
     pub(super) fn record_header(&self, header: &Header) {
-        let due_headers = self.trust.continuity.record_header(header);
+        let due_headers = self.trust.continuity.0.update_value(|state| state.record_header(header));
         if !due_headers.is_empty() {
             // This server may be one that takes only submissions.
             let servers = self.trust.epoch_confirmer.list_servers();
@@ -204,24 +211,23 @@ impl Server {
             }
             self.trust.continuity.record_replacement(known.height);
         }
-        let state = &mut *self.trust.continuity.lock_state();
-        if matches!(held, HeldHeader::PossiblyPruned) {
-            let unchecked = state.unchecked.iter_mut().filter(|(header, _)| header == known);
-            unchecked.for_each(|(_, retry_time)| *retry_time = Some(Instant::now() + RETRY_INTERVAL));
-        } else {
-            state.unchecked.retain(|(header, _)| header != known);
-        }
+        self.trust.continuity.0.update_value(|state| {
+            if matches!(held, HeldHeader::PossiblyPruned) {
+                let unchecked = state.unchecked.iter_mut().filter(|(header, _)| header == known);
+                unchecked.for_each(|(_, retry_time)| *retry_time = Some(Instant::now() + RETRY_INTERVAL));
+            } else {
+                state.unchecked.retain(|(header, _)| header != known);
+            }
+        });
         Ok(())
     }
 }
 
 impl Client {
-    /// In a child of `fork`, makes this new client detect the loss of a block that `parent` has verified. It does
-    /// nothing if a thread of the parent held the lock, which the child cannot wait for.
+    /// In a child of `fork`, makes this new client detect the loss of a block that `parent` has verified.
     pub fn inherit_headers(&self, parent: &Self) {
-        if let Ok(state) = parent.shared.trust.continuity.0.try_lock().map(|state| state.clone()) {
-            *self.shared.trust.continuity.lock_state() = state;
-        }
+        let inherited = parent.shared.trust.continuity.0.read_value(State::clone);
+        self.shared.trust.continuity.0.update_value(|state| *state = inherited);
     }
 
     /// Runs a read of the current state, which must reflect every verified header. A follower compares its cursor instead.
@@ -251,21 +257,25 @@ impl Client {
         continuity.check_log_unchanged().and(result)
     }
 
-    /// An absence names no block, so it cannot show that a restore has dropped the id's outcome.
-    pub(super) async fn check_expired_outcomes(
+    /// After a pause, fails if a restore has dropped a verified block. An absence names no block, so it counts only if
+    /// that check succeeds. Other outcomes hold in the restored log too, so they do not wait long for it.
+    pub(super) async fn check_outcomes(
         &self,
         reports: &mut [OutcomeReport],
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let continuity = &self.shared.trust.continuity;
-        let has_paused = {
-            let state = continuity.lock_state();
+        let has_paused = continuity.0.read_value(|state| {
             state.latest.is_some_and(|(_, time)| time.elapsed() >= MIN_PAUSE) || !state.unchecked.is_empty()
-        };
+        });
         let is_expired = |report: &OutcomeReport| matches!(report.outcome, Outcome::Expired);
-        let client = self.clone().with_timeout(deadline.saturating_duration_since(Instant::now()));
+        let duration = deadline.saturating_duration_since(Instant::now());
+        let client = match reports.iter().any(is_expired) {
+            true => self.clone().with_timeout(duration),
+            false => self.clone().with_min_height(0).with_timeout(duration.min(OPTIONAL_CHECK_TIMEOUT)),
+        };
         if has_paused
-            && reports.iter().any(is_expired)
+            && reports.iter().any(|report| !matches!(report.outcome, Outcome::Pending(_)))
             && let Err(error) = client.read_head().await
         {
             for report in reports.iter_mut().filter(|report| is_expired(report)) {
@@ -278,5 +288,25 @@ impl Client {
             }
         }
         continuity.check_log_unchanged()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::TestCluster;
+
+    use super::*;
+    use crate::http::ClientConfig;
+
+    #[test]
+    fn child_inherits_the_headers_while_its_parent_updates_them() {
+        let genesis = TestCluster::new(&[1], 1, 1).genesis;
+        let node_urls = vec!["http://127.0.0.1:1".into()];
+        let config = ClientConfig { node_urls, node_token: "token".into(), ..ClientConfig::default() };
+        let [parent, child] = [(); 2].map(|()| Client::new(genesis.clone(), config.clone()).unwrap());
+        let state = &parent.shared.trust.continuity.0;
+        state.update_value(|state| state.record_header(genesis.get_header()));
+        state.update_value(|_| child.inherit_headers(&parent));
+        assert_eq!(child.shared.trust.continuity.get_latest_header().as_ref(), Some(genesis.get_header()));
     }
 }

@@ -48,7 +48,7 @@ impl Server {
     /// Verifies `proof`, which this server sent, and raises the verified height to its header. For a block of an
     /// earlier epoch, `proof` gains the link to that epoch's boundary.
     pub(super) async fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), ServerError> {
-        self.check_head(proof.get_certified_header()).await?;
+        self.check_not_replaced(proof.get_certified_header()).await?;
         match self.verify_in_known_epochs(proof).await {
             Err(error) => Err(self.diagnose_signature_error(error).await),
             result => result,
@@ -163,6 +163,7 @@ impl Server {
                 return Ok(());
             }
             if epochs.check_checkpoint_reached().is_ok() {
+                self.check_new_boundary(&epochs).await?;
                 self.trust.verifier.adopt_epochs(epochs.clone());
             }
         }

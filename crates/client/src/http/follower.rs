@@ -134,9 +134,13 @@ impl Client {
                     .create_divergence_error(&format!("that position is in the block at height {height}")));
             }
             Poll::Unlinked(blocks) => {
-                let Header { height, first_position, .. } = *blocks[0].get_header();
+                let Header { height, first_position, parent_hash, .. } = *blocks[0].get_header();
+                let has_other_parent =
+                    height - 1 == state.cursor.height && parent_hash != state.cursor.block_hash;
                 if state.cursor.height > 0
-                    && (height <= state.cursor.height || first_position != state.cursor.position)
+                    && (height <= state.cursor.height
+                        || first_position != state.cursor.position
+                        || has_other_parent)
                 {
                     return Err(state.create_divergence_error(&format!(
                         "the next position is in the block at height {height}"

@@ -39,6 +39,10 @@ impl Server {
             });
         }
         let result = match self.fetch_signed_bound(min_height).await {
+            // The query is valid, so another server or a later attempt may answer it.
+            Err(error @ ServerError::Refused { status: 400, .. }) => Err(ServerError::Inconclusive(format!(
+                "the server cannot decode a signed freshness round, as in release 0.2.0: {error}"
+            ))),
             Err(error) => Err(self.diagnose_signature_error(error).await),
             result => result,
         };

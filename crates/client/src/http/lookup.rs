@@ -151,7 +151,7 @@ impl Client {
             collector.detail = Some(failures.join("; "));
             reports.extend(collector.into_reports());
         }
-        self.check_expired_outcomes(&mut reports, deadline).await?;
+        self.check_outcomes(&mut reports, deadline).await?;
         Ok(reports)
     }
 }

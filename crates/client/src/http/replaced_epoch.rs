@@ -1,23 +1,80 @@
 //! Detects a restore whose lost blocks include an epoch change.
 //!
 //! The restored log's proofs contradict the known epochs, so each looks like one server's lie and is never compared with
-//! a verified header. A certificate from the last epoch that both logs share decides instead.
+//! a verified header. A certificate from the last epoch that both logs share decides instead. The other servers are
+//! also asked for one before an old boundary is adopted, since a server that missed the restore still has its valid proof.
 
-use attestlog_types::FinalityProof;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::{Answer, BlockSelector, Query};
+use attestlog_types::{FinalityProof, Header};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 
+use super::Trust;
 use super::error::ServerError;
+use super::replaced_log::{CHECK_INTERVAL, CHECK_TIMEOUT};
 use super::server::Server;
-use crate::cluster::has_current_signers;
+use crate::block_checks::is_recent;
+use crate::cluster::{describe_replaced_log, has_current_signers};
+use crate::get_cluster_time_us;
+
+/// The boundary that was last checked before its adoption, when that check ended, and whether it is replaced.
+pub(super) type BoundaryCheck = Mutex<Option<(Header, Instant, bool)>>;
+
+impl Trust {
+    /// Returns whether a server other than the one at `url` proves that a restore has dropped an epoch of `candidate`.
+    async fn is_epoch_dropped(&self, url: &str, candidate: &EpochChain) -> bool {
+        let (servers, known_epoch) =
+            (self.epoch_confirmer.list_servers(), self.verifier.get_committee().epoch);
+        let other_servers = servers.iter().filter(|server| server.url != url);
+        let mut proofs = FuturesUnordered::from_iter(
+            other_servers.map(|server| server.fetch_last_shared_epoch_proof(candidate, known_epoch)),
+        );
+        while let Some(proof) = proofs.next().await {
+            if proof.is_some_and(|proof| {
+                find_contradicted_boundary(candidate, &proof).is_some()
+                    && has_current_signers(candidate, &proof)
+            }) {
+                return true;
+            }
+        }
+        false
+    }
+}
 
 impl Server {
+    /// Call it before adopting `candidate`, whose proofs this server sent.
+    pub(super) async fn check_new_boundary(&self, candidate: &EpochChain) -> Result<(), ServerError> {
+        let boundary = *candidate.get_latest().get_base_header();
+        // A restore takes longer than a header is recent.
+        if is_recent(&boundary, get_cluster_time_us()) {
+            return Ok(());
+        }
+        let (trust, url, candidate) = (self.trust.clone(), self.url.clone(), candidate.clone());
+        // A task, so that calls with a shorter timeout do not cancel it every time.
+        let check = tokio::spawn(async move {
+            let mut last_check = trust.boundary_check.lock().await;
+            if last_check
+                .is_none_or(|(header, time, _)| header != boundary || time.elapsed() >= CHECK_INTERVAL)
+            {
+                let is_dropped = timeout(CHECK_TIMEOUT, trust.is_epoch_dropped(&url, &candidate)).await;
+                *last_check = Some((boundary, Instant::now(), is_dropped == Ok(true)));
+            }
+            last_check.is_some_and(|(.., is_dropped)| is_dropped)
+        });
+        match check.await.map_err(|error| ServerError::new_unavailable(error.to_string()))? {
+            true => Err(describe_replaced_log(boundary.height).into()),
+            false => Ok(()),
+        }
+    }
+
     /// Returns `error`, which is about a signed reply of this server, unless a restore explains it.
     pub(super) async fn diagnose_signature_error(&self, error: ServerError) -> ServerError {
         let epochs = self.trust.verifier.get_epochs();
         if epochs.get_latest().epoch > 0
             && matches!(error, ServerError::InvalidReply(_) | ServerError::Inconclusive(_))
-            && let Some(proof) = Box::pin(self.fetch_last_shared_epoch_proof(&epochs)).await
+            && let Some(proof) = Box::pin(self.fetch_last_shared_epoch_proof(&epochs, 0)).await
             && let Some(height) = self.find_replaced_boundary(&epochs, &proof)
         {
             return ServerError::ReplacedEpoch { height };
@@ -26,8 +83,11 @@ impl Server {
     }
 
     /// Returns this server's first boundary that differs from the known one, or its head if it has fewer epochs.
-    async fn fetch_last_shared_epoch_proof(&self, epochs: &EpochChain) -> Option<FinalityProof> {
-        let mut from_epoch = 0;
+    async fn fetch_last_shared_epoch_proof(
+        &self,
+        epochs: &EpochChain,
+        mut from_epoch: u64,
+    ) -> Option<FinalityProof> {
         while from_epoch < epochs.get_latest().epoch {
             let Answer::EpochProofs(proofs) =
                 self.send_query(0, false, Query::EpochProofs { from_epoch }).await.ok()?
@@ -51,20 +111,23 @@ impl Server {
     /// Returns the height of the known boundary that `proof` contradicts. If its signers include a correct verifier
     /// with a current key, the client forgets the lost epochs. Retired keys prove nothing, so they change no state.
     fn find_replaced_boundary(&self, epochs: &EpochChain, proof: &FinalityProof) -> Option<u64> {
-        let header = proof.get_certified_header();
-        let known = epochs.get_proof(header.epoch).filter(|known| known.contradicts_header(header))?;
-        let mut shared_epochs = epochs.clone();
-        shared_epochs.truncate_epochs(header.epoch);
-        // It also fails if the caller's checkpoint is a later one.
-        shared_epochs.verify_finality(proof).ok()?;
-        // A replaced log has only earlier timestamps, so a server that still holds one cannot stop the client.
-        if header.timestamp_us <= known.boundary.timestamp_us {
-            return None;
-        }
+        let boundary = find_contradicted_boundary(epochs, proof)?;
         if has_current_signers(epochs, proof) {
-            self.trust.continuity.record_replacement(known.boundary.height);
-            self.trust.verifier.remove_epochs_from(&known.boundary);
+            self.trust.continuity.record_replacement(boundary.height);
+            self.trust.verifier.remove_epochs_from(boundary);
         }
-        Some(known.boundary.height)
+        Some(boundary.height)
     }
+}
+
+/// Returns the boundary of `epochs` that `proof` contradicts, if `proof` is valid and of a later time.
+fn find_contradicted_boundary<'a>(epochs: &'a EpochChain, proof: &FinalityProof) -> Option<&'a Header> {
+    let header = proof.get_certified_header();
+    let known = epochs.get_proof(header.epoch).filter(|known| known.contradicts_header(header))?;
+    let mut shared_epochs = epochs.clone();
+    shared_epochs.truncate_epochs(header.epoch);
+    // It also fails if the caller's checkpoint is a later one.
+    shared_epochs.verify_finality(proof).ok()?;
+    // A replaced log has only earlier timestamps, so a server that still holds one cannot stop the client.
+    (header.timestamp_us > known.boundary.timestamp_us).then_some(&known.boundary)
 }

@@ -1,15 +1,19 @@
 //! Refuses the proofs of a node that has missed a restore and reaches no peer. Its certificates stay valid, and an
 //! old block conflicts with no header that the client knows. But its head is stale, and another server contradicts it.
+//! If it lies about its head, the time of the block shows which server to ask.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::Header;
+use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings};
 use attestlog_types::wire::{Answer, BlockSelector, Query};
+use futures_util::future::try_join;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
+use super::Trust;
 use super::error::ServerError;
 use super::server::Server;
 use crate::block_checks::is_recent;
@@ -17,18 +21,76 @@ use crate::cluster::describe_replaced_log;
 use crate::get_cluster_time_us;
 
 /// The other servers may be down, so a call goes on without their verdict after this time.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// No connection shows that a server has restarted.
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// When a server was last checked, and the height of its head if that is replaced.
 pub(super) type HeadCheck = Mutex<Option<(Instant, Option<u64>)>>;
 
+impl Trust {
+    /// Ends once most nodes have answered, so that a silent one delays no read.
+    async fn collect_pauses(self: Arc<Self>) {
+        let (servers, deadline) = (self.epoch_confirmer.list_servers(), Instant::now() + CHECK_TIMEOUT);
+        let nodes = servers.iter().filter(|server| !server.is_gateway);
+        let mut replies =
+            FuturesUnordered::from_iter(nodes.map(|node| async move { (node, node.fetch_holdings().await) }));
+        let mut missing_count = replies.len() / 2 + 1;
+        while missing_count > 0
+            && let Ok(Some((node, reply))) = timeout_at(deadline, replies.next()).await
+        {
+            if let Some(holdings) = reply {
+                missing_count -= 1;
+                self.stated_pauses.record_holdings(node.url.clone(), holdings);
+            }
+        }
+    }
+}
+
 impl Server {
     /// Call it before accepting a proof of `header` from this server.
-    pub(super) async fn check_head(&self, header: &Header) -> Result<(), ServerError> {
+    pub(super) async fn check_not_replaced(&self, header: &Header) -> Result<(), ServerError> {
+        // A restore takes longer than a header is recent.
+        if !is_recent(header, get_cluster_time_us()) {
+            Box::pin(try_join(self.check_head(), self.check_stated_pauses(header))).await?;
+        }
+        Ok(())
+    }
+
+    /// A stated pause is one node's word, so that node must also prove another block at the height of `header`.
+    async fn check_stated_pauses(&self, header: &Header) -> Result<(), ServerError> {
+        let (pauses, mut nodes) = (&self.trust.stated_pauses, self.trust.epoch_confirmer.list_servers());
+        nodes.retain(|server| !server.is_gateway && server.url != self.url);
+        if nodes.is_empty() {
+            return Ok(());
+        }
+        pauses.ensure_recent(|| self.trust.clone().collect_pauses()).await;
+        let urls = pauses.list_sources(header);
+        nodes.retain(|node| urls.contains(&node.url));
+        if let Ok(Some(())) = timeout(CHECK_TIMEOUT, find_replacement(&nodes, header)).await {
+            return Err(describe_replaced_log(header.height).into());
+        }
+        // Otherwise a false pause would delay the check of every block.
+        nodes.iter().for_each(|node| pauses.remove_source(&node.url));
+        Ok(())
+    }
+
+    async fn fetch_holdings(&self) -> Option<Holdings> {
+        let Answer::Status(status) = self.send_query(0, false, Query::Status).await.ok()? else {
+            return None;
+        };
+        if status.latest_protocol_version < HOLDINGS_VERSION {
+            return Some(Holdings::default());
+        }
+        let Answer::Holdings(holdings) = self.send_query(0, false, Query::Holdings).await.ok()? else {
+            return None;
+        };
+        Some(*holdings).filter(Holdings::is_well_formed)
+    }
+
+    async fn check_head(&self) -> Result<(), ServerError> {
         // A gateway checks its nodes itself.
-        if self.is_gateway || is_recent(header, get_cluster_time_us()) {
+        if self.is_gateway {
             return Ok(());
         }
         let (own, others): (Vec<_>, Vec<_>) =
@@ -54,9 +116,7 @@ impl Server {
             return None;
         };
         let head = status.head.filter(|head| !is_recent(head, status.clock_us))?;
-        let mut replies = FuturesUnordered::from_iter(servers.iter().map(|it| it.prove_replacement(&head)));
-        while replies.next().await?.is_none() {}
-        Some(head.height)
+        find_replacement(servers, &head).await.map(|()| head.height)
     }
 
     /// Succeeds if this server has a certified block that is newer than `header` and not above it.
@@ -73,4 +133,11 @@ impl Server {
             .then_some(())?;
         self.verify_in_known_epochs(&mut proof).await.ok()
     }
+}
+
+/// Succeeds once one of `servers` proves that `header` is replaced.
+async fn find_replacement(servers: &[Arc<Server>], header: &Header) -> Option<()> {
+    let mut replies = FuturesUnordered::from_iter(servers.iter().map(|it| it.prove_replacement(header)));
+    while replies.next().await?.is_none() {}
+    Some(())
 }

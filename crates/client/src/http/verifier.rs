@@ -1,7 +1,7 @@
 //! Verification of proofs, without I/O.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 
 use attestlog_types::epoch::{EpochChain, SignedClaim};
 use attestlog_types::state::BalanceProof;
@@ -14,6 +14,7 @@ use attestlog_types::{
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
+use super::fork_safe_lock::ForkSafeLock;
 use super::{ClientError, ProvenAccount};
 use crate::UnknownReason;
 use crate::block_checks::{check_header_chain, decode_blocks};
@@ -22,8 +23,7 @@ use crate::finality_verifier::FinalityVerifier;
 /// Reuse one: it caches certificates, which the receipts of a block share.
 pub struct ProofVerifier {
     genesis: Arc<Genesis>,
-    /// Locked only to clone or replace it.
-    epochs: RwLock<EpochChain>,
+    epochs: ForkSafeLock<EpochChain>,
     /// Separate, because a stored proof is cached before its keys are known to be current.
     reply_certificates: FinalityVerifier,
     stored_certificates: FinalityVerifier,
@@ -34,7 +34,7 @@ impl ProofVerifier {
     pub fn new(epochs: EpochChain) -> Self {
         Self {
             genesis: epochs.get_genesis().clone(),
-            epochs: RwLock::new(epochs),
+            epochs: ForkSafeLock::new(epochs),
             reply_certificates: FinalityVerifier::default(),
             stored_certificates: FinalityVerifier::default(),
         }
@@ -45,32 +45,34 @@ impl ProofVerifier {
     }
 
     pub fn get_epochs(&self) -> EpochChain {
-        self.epochs.read().expect("no holder panics").clone()
+        self.epochs.read_value(EpochChain::clone)
     }
 
     pub(super) fn get_committee(&self) -> Arc<Committee> {
-        self.epochs.read().expect("no holder panics").get_latest().clone()
+        self.epochs.read_value(|epochs| epochs.get_latest().clone())
     }
 
     /// Ignores a `candidate` that a concurrent request has overtaken.
     pub(super) fn adopt_epochs(&self, candidate: EpochChain) {
-        let mut epochs = self.epochs.write().expect("no holder panics");
-        let latest_epoch = epochs.get_latest().epoch;
-        let extends_known = candidate.get_proofs(0).get(..latest_epoch as usize).is_some_and(|proofs| {
-            proofs.last().map(|proof| proof.boundary)
-                == epochs.get_proofs(0).last().map(|proof| proof.boundary)
+        self.epochs.update_value(|epochs| {
+            let latest_epoch = epochs.get_latest().epoch;
+            let extends_known = candidate.get_proofs(0).get(..latest_epoch as usize).is_some_and(|proofs| {
+                proofs.last().map(|proof| proof.boundary)
+                    == epochs.get_proofs(0).last().map(|proof| proof.boundary)
+            });
+            if extends_known {
+                *epochs = candidate;
+            }
         });
-        if extends_known {
-            *epochs = candidate;
-        }
     }
 
     /// Forgets the epochs that follow `boundary`, unless a concurrent request has replaced it already.
     pub(super) fn remove_epochs_from(&self, boundary: &Header) {
-        let mut epochs = self.epochs.write().expect("no holder panics");
-        if epochs.get_proof(boundary.epoch).is_some_and(|proof| proof.boundary == *boundary) {
-            epochs.truncate_epochs(boundary.epoch);
-        }
+        self.epochs.update_value(|epochs| {
+            if epochs.get_proof(boundary.epoch).is_some_and(|proof| proof.boundary == *boundary) {
+                epochs.truncate_epochs(boundary.epoch);
+            }
+        });
     }
 
     /// Trusts no retired key, unless current verifiers have confirmed the certified header. Afterwards `proof` holds

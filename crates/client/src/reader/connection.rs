@@ -136,7 +136,7 @@ impl Session {
 
     async fn serve_requests(
         mut self,
-        cluster: &Cluster,
+        cluster: &Arc<Cluster>,
         node: NodeIndex,
         first_request: Request,
         requests: &mut mpsc::Receiver<Request>,

@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{FinalityProof, Header, NodeIndex, VerifyError};
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::RwLock;
 use tokio::time::timeout;
 
 use super::connection::NodeConnection;
 use super::make_mismatch_error;
-use crate::NodeError;
+use crate::block_checks::is_recent;
 use crate::cluster::{Cluster, create_header_query};
+use crate::stated_pauses::StatedPauses;
+use crate::{NodeError, get_cluster_time_us};
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -22,11 +24,12 @@ pub(crate) struct Connections {
     pub cluster: Arc<Cluster>,
     /// With the epoch that they were last checked against.
     table: RwLock<(u64, HashMap<NodeIndex, Arc<NodeConnection>>)>,
+    pub(super) stated_pauses: StatedPauses<NodeIndex>,
 }
 
 impl Connections {
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
-        Arc::new(Self { cluster, table: RwLock::default() })
+        Arc::new(Self { cluster, table: RwLock::default(), stated_pauses: StatedPauses::default() })
     }
 
     /// A new epoch drops the connections that a retired key has authenticated.
@@ -73,11 +76,18 @@ impl Connections {
             .iter_finality_proofs()
             .map(|it| *it.get_certified_header())
             .max_by_key(|it| it.height);
-        if let Some(header) =
-            newest_header.filter(|_| !connection.head_check.has_passed(connection.get_session()))
-        {
+        let unchecked_head =
+            newest_header.filter(|_| !connection.head_check.has_passed(connection.get_session()));
+        let headers = reply.answer.iter_finality_proofs().map(|it| *it.get_certified_header());
+        // A restore takes longer than a header is recent.
+        let old_headers = Vec::from_iter(headers.filter(|it| !is_recent(it, get_cluster_time_us())));
+        if unchecked_head.is_some() || !old_headers.is_empty() {
+            let check_head = async {
+                let Some(header) = unchecked_head else { return Ok(()) };
+                self.clone().check_node_head(connection.clone(), header).await
+            };
             // Boxed, since it is rare and would enlarge the future of every read.
-            Box::pin(self.clone().check_node_head(connection.clone(), header)).await?;
+            Box::pin(try_join(check_head, self.check_stated_pauses(&old_headers))).await?;
         }
         let is_behind = known.as_ref().is_some_and(|known| reply.height < known.header.height);
         if let Some(session) = connection.find_unchecked_session().filter(|_| has_proofs && !is_behind) {
@@ -113,7 +123,7 @@ impl Connections {
                     else {
                         return Err(make_mismatch_error());
                     };
-                    self.cluster.add_epoch_proofs(proofs)?;
+                    self.cluster.add_epoch_proofs(proofs).await?;
                     if self.cluster.get_epoch() == latest_epoch {
                         return Err(NodeError::Unreachable(error.to_string()));
                     }

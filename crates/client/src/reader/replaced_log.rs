@@ -1,5 +1,6 @@
 //! Refuses the proofs of a node that has missed a restore and reaches no peer. Its certificates stay valid, and an
 //! old block conflicts with no header that the reader knows. But its head is stale, and the verifiers contradict it.
+//! If it lies about its head, the time of the block shows that it is replaced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,17 +14,27 @@ use tokio::time::{Instant, timeout_at};
 use super::connection::NodeConnection;
 use super::connections::Connections;
 use crate::block_checks::is_recent;
-use crate::cluster::describe_replaced_log;
+use crate::cluster::{describe_replaced_log, describe_unreached_height};
 use crate::{NodeError, get_cluster_time_us};
 
 /// A read with a minimum height needs no verifier, so it goes on without their verdict after this time.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 const UNDECIDED_DURATION: Duration = Duration::from_secs(5);
+const UNREACHED_DURATION: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum HeaderPresence {
+    Held,
+    Contradicted,
+    /// The commit height is lower, as in a restored log without a new block.
+    Unreached,
+}
 
 #[derive(Clone, Copy)]
 enum HeadState {
     InLog,
     Replaced { height: u64 },
+    Unreached { height: u64, end_time: Instant },
     Undecided { end_time: Instant },
 }
 
@@ -34,8 +45,12 @@ pub(super) struct HeadCheck(Mutex<Option<(u64, HeadState)>>);
 impl HeadCheck {
     fn find_state(&self, session: u64) -> Option<HeadState> {
         let (_, state) = self.0.lock().filter(|(checked_session, _)| *checked_session == session)?;
-        Some(state)
-            .filter(|it| !matches!(it, HeadState::Undecided { end_time } if *end_time <= Instant::now()))
+        match state {
+            HeadState::Unreached { end_time, .. } | HeadState::Undecided { end_time } => {
+                (Instant::now() < end_time).then_some(state)
+            }
+            HeadState::InLog | HeadState::Replaced { .. } => Some(state),
+        }
     }
 
     pub fn has_passed(&self, session: u64) -> bool {
@@ -54,12 +69,19 @@ impl NodeConnection {
     }
 
     /// Returns whether this node's log holds `header`, if it can tell.
-    async fn find_header(&self, header: &Header) -> Option<bool> {
-        let head = self.query_header(BlockSelector::Latest).await?;
-        if head.height < header.height {
-            return (head.timestamp_us >= header.timestamp_us).then_some(false);
+    async fn find_header(&self, header: &Header) -> Option<HeaderPresence> {
+        match self.query_header(BlockSelector::Latest).await {
+            Some(head) if head.height >= header.height => {
+                let is_held = self.query_header(BlockSelector::Height(header.height)).await? == *header;
+                Some(if is_held { HeaderPresence::Held } else { HeaderPresence::Contradicted })
+            }
+            Some(head) if head.timestamp_us >= header.timestamp_us => Some(HeaderPresence::Contradicted),
+            _ => {
+                let answer = self.send_request(0, Query::CommitHeight).await.ok()?.answer;
+                matches!(answer, Answer::CommitHeight(height) if height < header.height)
+                    .then_some(HeaderPresence::Unreached)
+            }
         }
-        Some(self.query_header(BlockSelector::Height(header.height)).await? == *header)
     }
 }
 
@@ -84,6 +106,7 @@ impl Connections {
         };
         match state {
             HeadState::Replaced { height } => Err(describe_replaced_log(height)),
+            HeadState::Unreached { height, .. } => Err(describe_unreached_height(height)),
             HeadState::InLog | HeadState::Undecided { .. } => Ok(()),
         }
     }
@@ -99,23 +122,69 @@ impl Connections {
             return HeadState::InLog;
         }
         match self.find_header_in_log(&head).await {
-            Some(true) => HeadState::InLog,
-            Some(false) => HeadState::Replaced { height: head.height },
+            Some(HeaderPresence::Held) => HeadState::InLog,
+            Some(HeaderPresence::Contradicted) => HeadState::Replaced { height: head.height },
+            Some(HeaderPresence::Unreached) => {
+                HeadState::Unreached { height: head.height, end_time: Instant::now() + UNREACHED_DURATION }
+            }
             None => HeadState::Undecided { end_time: Instant::now() + UNDECIDED_DURATION },
         }
     }
 
-    /// Returns whether the log holds `header`, if a blocking set of verifiers agrees on that.
-    pub(crate) async fn find_header_in_log(&self, header: &Header) -> Option<bool> {
+    /// Fails if one of `headers` lies in a pause that a blocking set states, unless the verifiers hold it.
+    pub(super) async fn check_stated_pauses(self: &Arc<Self>, headers: &[Header]) -> Result<(), NodeError> {
+        if headers.is_empty() {
+            return Ok(());
+        }
+        self.stated_pauses.ensure_recent(|| self.clone().collect_pauses()).await;
+        let committee = self.cluster.get_committee();
+        for header in headers {
+            let stake =
+                self.stated_pauses.list_sources(header).iter().map(|node| committee.get_stake(*node)).sum();
+            if committee.is_blocking(stake)
+                && self.find_header_in_log(header).await != Some(HeaderPresence::Held)
+            {
+                return Err(describe_replaced_log(header.height));
+            }
+        }
+        Ok(())
+    }
+
+    /// The correct verifiers of any quorum are a blocking set, so it waits for no more.
+    async fn collect_pauses(self: Arc<Self>) {
+        let (committee, deadline) = (self.cluster.get_committee(), Instant::now() + CHECK_TIMEOUT);
+        let ask_verifier = async |node| (node, self.get_connection(node).query_holdings().await);
+        let (mut replies, mut stake) =
+            (FuturesUnordered::from_iter(committee.get_verifiers().map(ask_verifier)), 0);
+        while !committee.is_quorum(stake)
+            && let Ok(Some((node, reply))) = timeout_at(deadline, replies.next()).await
+        {
+            if let Ok(holdings) = reply {
+                stake += committee.get_stake(node);
+                self.stated_pauses.record_holdings(node, holdings);
+            }
+        }
+    }
+
+    /// Returns whether the log holds `header`, if a blocking set of verifiers agrees on that. `Unreached` needs a quorum
+    /// of the header's epoch: in one log, each has a member that reports at least the height of every final block.
+    pub(crate) async fn find_header_in_log(&self, header: &Header) -> Option<HeaderPresence> {
         let (committee, deadline) = (self.cluster.get_committee(), Instant::now() + CHECK_TIMEOUT);
         let ask_verifier = async |node| (node, self.get_connection(node).find_header(header).await);
         let (mut replies, mut stakes) =
-            (FuturesUnordered::from_iter(committee.get_verifiers().map(ask_verifier)), [0; 2]);
+            (FuturesUnordered::from_iter(committee.get_verifiers().map(ask_verifier)), [0; 3]);
         loop {
-            if let (node, Some(is_held)) = timeout_at(deadline, replies.next()).await.ok()?? {
-                stakes[usize::from(is_held)] += committee.get_stake(node);
-                if committee.is_blocking(stakes[usize::from(is_held)]) {
-                    return Some(is_held);
+            if let (node, Some(presence)) = timeout_at(deadline, replies.next()).await.ok()?? {
+                let stake = &mut stakes[presence as usize];
+                *stake += committee.get_stake(node);
+                let is_decided = match presence {
+                    HeaderPresence::Unreached => {
+                        header.epoch == committee.epoch && committee.is_quorum(*stake)
+                    }
+                    HeaderPresence::Held | HeaderPresence::Contradicted => committee.is_blocking(*stake),
+                };
+                if is_decided {
+                    return Some(presence);
                 }
             }
         }

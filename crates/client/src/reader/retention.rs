@@ -10,6 +10,7 @@ use attestlog_types::{Committee, Header, NodeIndex};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
+use super::connection::NodeConnection;
 use super::{Reader, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
@@ -43,6 +44,23 @@ fn find_reported_start(
     })
 }
 
+impl NodeConnection {
+    /// Returns the node's unverified holdings, in the form that its release knows.
+    pub(super) async fn query_holdings(&self) -> Result<Holdings, NodeError> {
+        let Answer::Status(status) = self.send_request(0, Query::Status).await?.answer else {
+            return Err(make_mismatch_error());
+        };
+        let is_basic = status.latest_protocol_version < HOLDINGS_VERSION;
+        let query = if is_basic { Query::BasicHoldings } else { Query::Holdings };
+        let holdings = match self.send_request(0, query).await?.answer {
+            Answer::Holdings(holdings) => *holdings,
+            Answer::BasicHoldings(basic) => basic.0,
+            _ => return Err(make_mismatch_error()),
+        };
+        Some(holdings).filter(Holdings::is_well_formed).ok_or_else(make_mismatch_error)
+    }
+}
+
 impl Reader {
     /// Polls every node for its oldest block, and never returns. Without it, an id is reported as pruned only if every
     /// node says so. With it, a node whose log was last seen to begin later need not answer. For a node that has never
@@ -73,31 +91,16 @@ impl Reader {
 
     /// Returns which blocks `node` says that it holds, **unverified**.
     pub async fn read_holdings(&self, node: NodeIndex) -> Result<Holdings, ReadError> {
-        let result = timeout(self.timeout, self.query_holdings(node)).await;
+        let result = timeout(self.timeout, self.get_connection(node).query_holdings()).await;
         result
             .map_err(|_| ReadError::Timeout(self.timeout))?
             .map_err(|error| self.make_node_error(node, error))
     }
 
-    async fn query_holdings(&self, node: NodeIndex) -> Result<Holdings, NodeError> {
-        let connection = self.get_connection(node);
-        let Answer::Status(status) = connection.send_request(0, Query::Status).await?.answer else {
-            return Err(make_mismatch_error());
-        };
-        let is_basic = status.latest_protocol_version < HOLDINGS_VERSION;
-        let query = if is_basic { Query::BasicHoldings } else { Query::Holdings };
-        let holdings = match connection.send_request(0, query).await?.answer {
-            Answer::Holdings(holdings) => *holdings,
-            Answer::BasicHoldings(basic) => basic.0,
-            _ => return Err(make_mismatch_error()),
-        };
-        Some(holdings).filter(Holdings::is_well_formed).ok_or_else(make_mismatch_error)
-    }
-
     /// The header needs no proof: a node can disclaim only its own blocks with it. Returns what it reports of its peers.
     async fn poll_oldest_header(&self, node: NodeIndex) -> Result<PeerLogStarts, NodeError> {
         let (connection, headers) = (self.get_connection(node), &self.get_cluster().oldest_headers);
-        let holdings = self.query_holdings(node).await?;
+        let holdings = connection.query_holdings().await?;
         match holdings.find_start_height() {
             None => {
                 headers.lock().remove(&node);

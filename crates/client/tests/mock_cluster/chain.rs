@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_client::{generate_id, get_unix_time_us};
+use attestlog_client::get_unix_time_us;
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::account_denial::AccountDenial;
 use attestlog_types::epoch::testing::TestKeys;
@@ -85,17 +85,24 @@ impl Chain {
 
     /// Appends a boundary. `change` must add no key.
     pub fn end_epoch(&mut self, change: impl FnOnce(&mut EpochConfig)) {
+        self.end_epoch_at(get_unix_time_us(), change);
+    }
+
+    pub fn end_epoch_at(&mut self, time_us: u64, change: impl FnOnce(&mut EpochConfig)) {
+        let create_id = || TransferId::new(time_us / 1000, rand::random());
         let (keys, state) =
             (TestKeys::new(&self.keys), self.ledger.get_epoch_state(self.get_height()).unwrap());
         let mut config = state.current.create_successor();
         change(&mut config);
         let signed =
             keys.sign_proposal(&state.current, state.create_proposal(&self.keys.genesis, config.clone()));
-        self.append_block(&[
-            self.keys.sign_schedule_envelope(generate_id(), &signed),
-            self.keys
-                .sign_activation_envelope(generate_id(), &keys.sign_readiness(&config, get_unix_time_us())),
-        ]);
+        self.append_block_at(
+            time_us,
+            &[
+                self.keys.sign_schedule_envelope(create_id(), &signed),
+                self.keys.sign_activation_envelope(create_id(), &keys.sign_readiness(&config, time_us)),
+            ],
+        );
         let FinalityProof { header: boundary, certificate, .. } = *self.prove_finality(self.get_height());
         let proof = EpochProof { boundary, certificate: certificate.unwrap(), next_config: config.into() };
         self.epochs.append_proof(proof).unwrap();

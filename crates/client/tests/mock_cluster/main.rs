@@ -15,5 +15,6 @@ mod reads;
 mod restored_log;
 mod retries;
 mod silent_nodes;
+mod split_requests;
 mod stalled_log;
 mod unknown_ids;

@@ -6,12 +6,16 @@ use std::time::Duration;
 use attestlog_client::{
     BlockCursor, BlockStream, LogChange, ReadError, SubmitError, Submitter, SubmitterConfig, get_unix_time_us,
 };
-use attestlog_types::wire::{BlockSelector, Query, QueryError};
+use attestlog_types::NodeIndex;
+use attestlog_types::epoch::EpochConfig;
+use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings};
+use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, Query, QueryError, QueryReply};
 
 use crate::chain::Chain;
 use crate::cluster::*;
 
 const ORIGINAL_HEIGHT: u64 = 5;
+const REPLACED_AGE_US: u64 = 60_000_000;
 
 fn append_blocks(cluster: &MockCluster, height: u64) {
     while cluster.lock_chain().get_height() < height {
@@ -128,7 +132,7 @@ fn start_with_stale_observer(height: u64, is_lying: bool) -> MockCluster {
     let cluster = MockCluster::start();
     let mut replaced_log = Chain::new(cluster.keys.clone());
     while replaced_log.get_height() < ORIGINAL_HEIGHT {
-        replaced_log.append_block_at(get_unix_time_us() - 60_000_000, &[]);
+        replaced_log.append_block_at(get_unix_time_us() - REPLACED_AGE_US, &[]);
     }
     append_blocks(&cluster, height);
     let replaced_log = Arc::new(replaced_log);
@@ -156,31 +160,121 @@ async fn is_replaced_block_read(cluster: &MockCluster) -> bool {
     reader.read_blocks(2, 1, Duration::ZERO).await.is_ok()
 }
 
+/// Keeps every timer from expiring until the result is dropped, so that a busy machine delays no verdict. The paused
+/// clock does not advance while a blocking task runs.
+fn stop_timers() -> impl Sized {
+    tokio::time::pause();
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv_timeout(LONG_TIMEOUT));
+    sender
+}
+
 #[tokio::test]
 async fn new_reader_refuses_the_blocks_of_a_node_that_missed_a_restore() {
+    let _timers = stop_timers();
     for height in [3, 9] {
-        let cluster = start_with_stale_observer(height, false);
-        // On a busy machine, the verifiers' verdict may miss its second.
-        let wait_for_refusal = async { while is_replaced_block_read(&cluster).await {} };
-        tokio::time::timeout(LONG_TIMEOUT, wait_for_refusal).await.unwrap();
+        assert!(!is_replaced_block_read(&start_with_stale_observer(height, false)).await);
     }
 }
 
-/// A known issue: nothing links an old block to the head.
+#[tokio::test]
+async fn new_reader_refuses_a_replaced_head_before_the_first_new_block() {
+    let (_timers, cluster) = (stop_timers(), start_with_stale_observer(1, false));
+    let reader = cluster.create_reader();
+    let error = reader.query_node(OBSERVER, Query::Finality(BlockSelector::Latest)).await.unwrap_err();
+    assert!(error.to_string().contains("a quorum of verifiers has not reached"), "{error}");
+}
+
+/// Makes `nodes` state that the log pauses from `age_us` ago until a second ago.
+fn state_pause(cluster: &MockCluster, nodes: impl IntoIterator<Item = NodeIndex>, age_us: u64) {
+    let replaced_times_us = vec![get_unix_time_us() - age_us..=get_unix_time_us() - 1_000_000];
+    let holdings = Holdings { replaced_times_us, ..Holdings::default() };
+    let status = NodeStatus { latest_protocol_version: HOLDINGS_VERSION, ..NodeStatus::default() };
+    cluster.set_query_handler(nodes, move |chain, node, query| {
+        let answer = match query {
+            Query::Status => Answer::Status(status.clone().into()),
+            Query::Holdings => Answer::Holdings(holdings.clone().into()),
+            _ => return Some(chain.answer_query(node, query)),
+        };
+        Some(Ok(QueryReply { height: chain.get_height(), answer }))
+    });
+}
+
+#[tokio::test]
+async fn new_reader_refuses_a_replaced_block_from_a_node_that_shows_the_current_head() {
+    let (_timers, cluster) = (stop_timers(), start_with_stale_observer(9, true));
+    state_pause(&cluster, MAJORITY, 2 * REPLACED_AGE_US);
+    assert!(!is_replaced_block_read(&cluster).await, "a replaced block was read");
+}
+
+#[tokio::test]
+async fn minority_that_states_a_false_pause_hides_no_block() {
+    let (_timers, cluster) = (stop_timers(), MockCluster::start());
+    cluster.lock_chain().append_block_at(get_unix_time_us() - REPLACED_AGE_US, &[]);
+    state_pause(&cluster, MINORITY, 2 * REPLACED_AGE_US);
+    cluster.set_query_handler(MAJORITY, |_, _, _| Some(Err(QueryError::NotReady)));
+    cluster.lock_chain().append_block(&[]);
+    let reader = cluster.create_reader().with_pinned_node(OBSERVER);
+    assert!(reader.read_finality(BlockSelector::Height(2)).await.is_ok());
+}
+
+/// A known issue: to this reader, the case equals a stopped log, for which a minimum height must still be answered.
 #[tokio::test]
 #[should_panic(expected = "a replaced block was read")]
-async fn new_reader_refuses_a_replaced_block_from_a_node_that_shows_the_current_head() {
-    assert!(!is_replaced_block_read(&start_with_stale_observer(9, true)).await, "a replaced block was read");
+async fn new_reader_refuses_a_replaced_block_while_the_verifiers_are_silent() {
+    let cluster = start_with_stale_observer(9, false);
+    cluster.set_query_handler(MINORITY.into_iter().chain(MAJORITY), |_, _, _| None);
+    assert!(!is_replaced_block_read(&cluster).await, "a replaced block was read");
+}
+
+/// Restores the cluster to a log of `height` blocks. The observer keeps the lost epoch, which `change` has configured.
+fn start_with_dropped_epoch(height: u64, change: fn(&mut EpochConfig)) -> MockCluster {
+    let cluster = MockCluster::start();
+    let mut replaced_log = cluster.lock_chain().copy_log();
+    replaced_log.end_epoch_at(get_unix_time_us() - REPLACED_AGE_US, change);
+    let replaced_log = Arc::new(replaced_log);
+    cluster.set_query_handler([OBSERVER], move |_, node, query| Some(replaced_log.answer_query(node, query)));
+    append_blocks(&cluster, height);
+    cluster
+}
+
+#[tokio::test]
+async fn new_reader_adopts_no_dropped_epoch() {
+    let _timers = stop_timers();
+    let changes: [fn(&mut EpochConfig); 2] = [
+        |config| config.nodes[0].stake += 1,
+        |config| config.nodes.retain(|node| !MAJORITY.contains(&node.id)),
+    ];
+    for (height, change) in [1, 2, 9].into_iter().flat_map(|height| changes.map(|change| (height, change))) {
+        let cluster = start_with_dropped_epoch(height, change);
+        let reader = cluster.create_reader().with_min_height(0).with_pinned_node(MAJORITY[0]);
+        assert_eq!(reader.search_epochs().await.get_latest().epoch, 0, "height {height}");
+        assert_eq!(reader.read_finality(BlockSelector::Height(height)).await.unwrap().header.height, height);
+    }
+}
+
+/// The reader cannot tell this restore from a second history of retired keys, so it must read neither log.
+#[tokio::test]
+async fn new_reader_stops_if_only_retired_keys_contradict_an_epoch() {
+    let _timers = stop_timers();
+    let cluster =
+        start_with_dropped_epoch(9, |config| config.nodes.retain(|node| !MAJORITY.contains(&node.id)));
+    cluster.set_query_handler(MINORITY, |_, _, _| Some(Err(QueryError::NotReady)));
+    let reader = cluster.create_reader().with_min_height(0);
+    assert_eq!(reader.search_epochs().await.get_latest().epoch, 0);
+    assert_log_changed(reader.with_pinned_node(OBSERVER).read_finality(BlockSelector::Latest).await);
 }
 
 #[tokio::test]
 async fn reader_reports_a_restore_if_its_lost_block_was_dated_ahead() {
     let cluster = MockCluster::start();
     cluster.lock_chain().append_block_at(get_unix_time_us() + 3_600_000_000, &[]);
-    let reader = cluster.create_reader().with_timeout(Duration::from_millis(500));
-    while reader.confirm_fresh_height().await.is_err() {}
+    let reader = cluster.create_reader();
+    reader.confirm_fresh_height().await.unwrap();
     restore_cluster(&cluster, 9);
+    let reader = reader.with_timeout(Duration::from_millis(500));
+    // The verifiers are asked in the background, and no read may succeed meanwhile.
     let wait_for_change =
-        async { while !matches!(reader.read_account(1).await, Err(ReadError::LogChanged(_))) {} };
+        async { while !matches!(reader.read_account(1).await.unwrap_err(), ReadError::LogChanged(_)) {} };
     tokio::time::timeout(LONG_TIMEOUT, wait_for_change).await.unwrap();
 }
