@@ -90,6 +90,8 @@ pub struct NodeClock {
     stepped_offset_us: Option<i64>,
     /// Refills at the slew rate up to `max_step_us`, so that successive steps cannot add up to a larger one.
     step_budget_us: i64,
+    /// `step_budget_us` without what this process has adopted from other verifiers, and so its upper bound.
+    local_step_budget_us: i64,
     max_step_us: i64,
     id_window_after_ms: u32,
     /// The latest of each verifier.
@@ -114,6 +116,7 @@ impl NodeClock {
         now: MachineTime,
     ) -> Self {
         let max_step_us = get_max_step_us(genesis.id_window_after_ms, &committee) as i64;
+        let step_budget_us = max_step_us - state.spent_step_budget_us.clamp(0, max_step_us);
         Self {
             committee,
             node,
@@ -122,7 +125,8 @@ impl NodeClock {
             has_valid_estimate: false,
             accepted_offset_us: None,
             stepped_offset_us: None,
-            step_budget_us: max_step_us - state.spent_step_budget_us.clamp(0, max_step_us),
+            step_budget_us,
+            local_step_budget_us: step_budget_us,
             max_step_us,
             id_window_after_ms: genesis.id_window_after_ms,
             readings: BTreeMap::new(),
@@ -138,7 +142,7 @@ impl NodeClock {
     pub fn set_committee(&mut self, committee: Arc<Committee>) {
         self.readings.retain(|verifier, _| committee.is_verifier(*verifier));
         self.max_step_us = get_max_step_us(self.id_window_after_ms, &committee) as i64;
-        self.step_budget_us = self.step_budget_us.min(self.max_step_us);
+        self.add_step_budget(0);
         self.committee = committee;
     }
 
@@ -294,7 +298,7 @@ impl NodeClock {
             self.offset_us += step_us;
             // The wall clocks may have changed again since others spent their budgets. No budget covers a larger step.
             if step_us <= self.max_step_us + self.get_max_clock_skew_us() {
-                self.step_budget_us -= step_us.clamp(0, self.step_budget_us);
+                self.add_step_budget(-step_us.max(0));
             }
         }
         self.offset_us = self.find_earlier_voting_offset_us(now).unwrap_or(self.offset_us);
@@ -306,8 +310,15 @@ impl NodeClock {
             self.offset_us += difference_us.clamp(-max_change_us, max_change_us);
         }
         self.offset_us = self.offset_us.max(self.get_min_offset_us(now));
-        self.step_budget_us = self.max_step_us.min(self.step_budget_us + max_change_us);
+        self.add_step_budget(max_change_us);
+        self.correct_adopted_step_budget();
         self.stepped_offset_us = self.find_stepped_offset_us();
+    }
+
+    fn add_step_budget(&mut self, change_us: i64) {
+        for budget_us in [&mut self.step_budget_us, &mut self.local_step_budget_us] {
+            *budget_us = (*budget_us + change_us).clamp(0, self.max_step_us);
+        }
     }
 
     /// Between two anchors the median moves nobody. Verifiers without an anchor then vote with the earlier one, and would
@@ -390,19 +401,39 @@ impl NodeClock {
     /// would still have been adopted, which is at least that of one honest anchor. A liar can raise it only if the
     /// honest anchors that have answered are no blocking set. A cold start follows no anchor, and costs nothing.
     fn adopt_step_budget(&mut self) {
-        let (committee, tolerance_us) = (&self.committee, get_tolerance_us(&self.committee));
-        let agrees = |range: &OffsetRange| range.get_distance_us(self.offset_us) <= tolerance_us;
+        let committee = &self.committee;
         let unanchored_stake = self.collect_samples(|it| it.time.is_none().then_some(it.wall)).sum_stake();
-        let is_sufficient = |max_spent_us: &u64| {
+        let is_sufficient =
+            |stake| committee.is_blocking(stake) || committee.is_quorum(stake + unanchored_stake);
+        if let Some(budget_us) = self.find_stated_step_budget_us(is_sufficient) {
+            self.step_budget_us = self.step_budget_us.min(budget_us);
+        }
+    }
+
+    /// Takes back what a liar has added to the adopted value, once the anchors of a blocking set state a lower one.
+    fn correct_adopted_step_budget(&mut self) {
+        if self.step_budget_us < self.local_step_budget_us
+            && let Some(budget_us) =
+                self.find_stated_step_budget_us(|stake| self.committee.is_blocking(stake))
+        {
+            self.step_budget_us = budget_us.clamp(self.step_budget_us, self.local_step_budget_us);
+        }
+    }
+
+    /// Returns the largest budget that anchors have left which agree with this node's, and whose stake satisfies
+    /// `is_sufficient`.
+    fn find_stated_step_budget_us(&self, is_sufficient: impl Fn(u64) -> bool) -> Option<i64> {
+        let tolerance_us = get_tolerance_us(&self.committee);
+        let agrees = |range: &OffsetRange| range.get_distance_us(self.offset_us) <= tolerance_us;
+        let is_supported = |max_spent_us: &u64| {
             let anchors = self.collect_samples(|it| {
                 it.time.filter(agrees).filter(|_| it.spent_step_budget_us <= *max_spent_us)
             });
-            committee.is_blocking(anchors.sum_stake())
-                || committee.is_quorum(anchors.sum_stake() + unanchored_stake)
+            is_sufficient(anchors.sum_stake())
         };
         let candidates_us = self.readings.values().map(|reading| reading.spent_step_budget_us).chain([0]);
-        let spent_us = candidates_us.filter(is_sufficient).min().unwrap_or(0).min(self.max_step_us as u64);
-        self.step_budget_us = self.step_budget_us.min(self.max_step_us - spent_us as i64);
+        let spent_us = candidates_us.filter(is_supported).min()?;
+        Some(self.max_step_us - spent_us.min(self.max_step_us as u64) as i64)
     }
 
     /// Returns the offset of this machine's wall clock, moved to the median of the verifiers' wall clocks.
