@@ -19,6 +19,7 @@ At first it did so only in a view without activity, and in seed 73000214 a liar'
 The limit was 83 ms at first. With syncs of 220 ms and three late sequencers, an independent test then measured payments of 6.7 s, against 3.9 s on 0.2.0.
 
 **Limit.** If fast verifiers hold a third of the stake and are no quorum, a live sequencer that lies, or runs 0.2.0, still lets them end every view after 2 s.
+So does a verifier that answers pings and withholds its votes. Each has a test in `slow_links.rs` that is expected to fail.
 
 **Tests.** `payments_commit_while_every_sync_is_slow`, `payments_commit_while_the_fast_verifiers_are_a_blocking_set_but_no_quorum`,
 `false_statements_of_slow_syncs_prolong_no_view_once_the_honest_disks_are_fast`, and the case `stress/slow_syncs_stop_payments`.

@@ -145,4 +145,4 @@ In 15011332, a sequencer whose execution always diverges also started a state sy
 | 28,000,000 | `ac7aa84` | 100,000, and 10,000 with `--epochs` | None |
 | 30,000,000 | `499fe87` | 100,000, and 10,000 with `--epochs` | 2: lost requests of a state sync, an envelope that a sole sequencer skipped |
 | 32,000,000 | `96fca87` | 100,000, and 10,000 with `--epochs` | None |
-| 50,000,000 | `f5d03911`, with `--latest-protocol` | 30,300, and 6,050 with `--epochs` | 2, open. Seed 50025918 has no quorum 5 s after its faults, and is not traced. Seed 51002173 activates no epoch. Its activations are valid and never final, probably because they expire in a queue. |
+| 50,000,000 | `f5d03911`, with `--latest-protocol` | 30,300, and 6,050 with `--epochs` | 2: [an unloaded state](bug-unloaded-state-is-never-replaced.md), and seed 51002173, which is open. Its load is almost three times the capacity, and each activation has the weight of six blocks and expires after 600 ms. One is final 0.7 s after the load stops. |

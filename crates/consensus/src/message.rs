@@ -229,6 +229,7 @@ impl Message {
             | Self::Dissent(_)
             | Self::EpochProofs(_)
             | Self::Overdue { .. } => TrafficClass::Bulk,
+            Self::FinalHead(proof) if !proof.descendants.is_empty() => TrafficClass::Bulk,
             Self::FinalBlocks { .. } | Self::Chain(_) => TrafficClass::Sync,
             _ => TrafficClass::Control,
         }

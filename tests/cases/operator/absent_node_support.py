@@ -16,7 +16,6 @@ def restore_around_node(cluster, absent_name, *, is_paused=False, is_ahead=False
     """
     names = cluster.list_nodes()
     others = [name for name in names if name != absent_name]
-    verifiers = [name for name in others if name.startswith("verifier")]
     cluster.run_command("cluster", "down")
     # 12 s of such terms have as many views as 2 minutes of default ones.
     cluster.write_settings(names, '[tuning]\nterm = "200ms"\n')
@@ -34,6 +33,14 @@ def restore_around_node(cluster, absent_name, *, is_paused=False, is_ahead=False
     wait_until(lambda: not any(cluster.get_status(name) for name in others), 10, "a killed node answers")
     cluster.write_settings(names, settings)
     cluster.wipe_nodes(names if IS_CONTROL else others)
+    restore_other_nodes(cluster, absent_name)
+    return lost_payment
+
+
+def restore_other_nodes(cluster, absent_name):
+    """Restores every node but `absent_name` from `backup`, and resumes the log. They must be stopped and empty."""
+    others = [name for name in cluster.list_nodes() if name != absent_name]
+    verifiers = [name for name in others if name.startswith("verifier")]
     for name in others:
         cluster.run_command("restore", name, "--input=backup")
     cluster.start_nodes([name for name in others if name not in verifiers])
@@ -42,7 +49,6 @@ def restore_around_node(cluster, absent_name, *, is_paused=False, is_ahead=False
     cluster.start_nodes([*verifiers, "gateway"])
     assert cluster.can_commit(60)
     cluster.wait_until_ready(others)
-    return lost_payment
 
 
 def wait_until_recovery_is_known(cluster, absent_name):
@@ -50,6 +56,18 @@ def wait_until_recovery_is_known(cluster, absent_name):
     for name in set(cluster.list_nodes()) - {absent_name}:
         path = cluster.path / "data" / name / "segments/replaced-times"
         wait_until(path.exists, 30, f"{name} has not recorded the recovery")
+
+
+def get_status_number(cluster, name, field):
+    """Returns 0 if `name` does not answer, or omits `field`."""
+    return cluster.get_status(name).get(field) or 0
+
+
+def wait_for_growth(cluster, name, field, increment):
+    """Returns the first value of `field` in the status of `name`, plus `increment`, once `field` is above that."""
+    first = wait_until(lambda: get_status_number(cluster, name, field), 60, f"{name} states no {field}")
+    wait_until(lambda: get_status_number(cluster, name, field) > first + increment, 120, f"the {field} does not grow")
+    return first + increment
 
 
 def list_forked_nodes(cluster):

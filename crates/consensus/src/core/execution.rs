@@ -20,6 +20,13 @@ const MAX_UNCERTIFIED_REQUESTS: usize = 3;
 
 impl Core {
     pub(super) fn schedule_execution(&mut self) {
+        if self.protocol.is_state_missing {
+            // The head for which the state was left unloaded may be one whose certificate a liar withholds.
+            if self.protocol.is_handshake_complete() {
+                self.start_state_sync(StateSyncReason::Behind, self.protocol.tree.get_final_height());
+            }
+            return;
+        }
         // Planning walks the whole unfinalized chain, which is long during replay, so the queue refills in batches.
         let is_queue_long = self.protocol.executor.get_request_count() > MAX_EXECUTION_REQUESTS / 2;
         if self.protocol.state_sync.is_some() || self.protocol.executor.is_building() || is_queue_long {
@@ -206,7 +213,7 @@ impl Core {
 
     pub(super) fn start_state_sync(&mut self, reason: StateSyncReason, min_height: u64) {
         if self.protocol.state_sync.is_none() {
-            self.protocol.state_sync = Some(reason);
+            (self.protocol.state_sync, self.protocol.is_state_missing) = (Some(reason), false);
             self.protocol.executor.abandon_requests();
             self.divergence = Default::default();
             self.context.outbox.actions.push(Action::StartStateSync { reason, min_height });

@@ -125,6 +125,11 @@ impl Core {
         core
     }
 
+    /// For an executor that starts without a state. A state sync then begins when the handshake completes, or earlier.
+    pub fn record_missing_state(&mut self) {
+        self.protocol.is_state_missing = true;
+    }
+
     /// Applies `input`, and appends to `actions` what the driver must do, in order.
     pub fn handle_input(&mut self, now: Time, input: Input, actions: &mut Vec<Action>) {
         self.context.clock.set_time(now);
@@ -330,7 +335,8 @@ impl Core {
             self.start_state_sync(StateSyncReason::Behind, min_height);
         }
         self.heartbeats.request_missed_certificates(&mut self.context, &self.protocol);
-        self.slow_syncs.send_statement(&mut self.context, self.verifier.get_sync_duration_us());
+        let sync_duration_us = self.verifier.get_stated_sync_duration_us(self.context.clock.get_now_us());
+        self.slow_syncs.send_statement(&mut self.context, sync_duration_us);
         self.resend_when_stalled();
         self.collect_garbage();
     }

@@ -24,6 +24,8 @@ pub(super) struct ProtocolState {
     pub failed_blocks: FailedBlocks,
     pub executor: ExecutorQueue,
     pub state_sync: Option<StateSyncReason>,
+    /// The node has started without loading its state, and no state sync has begun.
+    pub is_state_missing: bool,
     /// The height of the lock adopted by the completed handshake. Reads are served from this height on.
     pub ready_height: Option<u64>,
     /// The size of `tree` at which to collect garbage next.
@@ -44,6 +46,7 @@ impl ProtocolState {
             failed_blocks: FailedBlocks::default(),
             executor: ExecutorQueue::default(),
             state_sync: None,
+            is_state_missing: false,
             ready_height: None,
             collection_threshold: 0,
             last_finalized_us: now_us,

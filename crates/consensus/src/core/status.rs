@@ -22,6 +22,10 @@ impl Core {
         self.protocol.get_highest_finality()
     }
 
+    pub fn get_final_height(&self) -> u64 {
+        self.protocol.tree.get_final_height()
+    }
+
     /// Returns the final block's header if it is a boundary whose proof the core has not been given.
     pub fn find_unproven_boundary(&self) -> Option<&Header> {
         self.protocol.find_unproven_boundary(&self.context)

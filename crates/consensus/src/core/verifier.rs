@@ -226,8 +226,13 @@ impl VerifierState {
         3 * self.last_sync_duration_us
     }
 
-    pub fn get_sync_duration_us(&self) -> u64 {
+    fn get_sync_duration_us(&self) -> u64 {
         self.longest_sync_duration_us
+    }
+
+    /// Includes the running sync, or a verifier whose disk hangs would count towards a quorum with fast disks.
+    pub fn get_stated_sync_duration_us(&self, now_us: u64) -> u64 {
+        self.longest_sync_duration_us.max(self.timed_sync.map_or(0, |(_, start_us)| now_us - start_us))
     }
 
     /// A faulty leader gives this verifier nothing to sync, and would get a long view after the disk has recovered.

@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use attestlog_consensus::{Input, Message, Recipients, StallReason};
 use attestlog_replica::Replica;
 use attestlog_types::holdings::StatedLog;
-use attestlog_types::{Committee, FinalityProof, NodeIndex};
+use attestlog_types::{Committee, FinalityProof, NodeIndex, Role};
 
 use super::Driver;
 use crate::{Host, PeerFrame};
 
-/// A comparison may read the disk. A peer announces its head twice for each connection.
+/// A comparison may read the disk. A peer announces its head twice for each connection, and a sequencer once it has caught up.
 const MAX_COMPARISONS_PER_SECOND: u32 = 16;
 
 /// What is known about a peer's log.
@@ -60,9 +60,25 @@ fn has_certificates(message: &Message) -> bool {
     )
 }
 
+/// Returns whether `message` can advance the final height, by a replay or by starting a state sync.
+fn can_advance_log(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Proposal { .. }
+            | Message::Block(_)
+            | Message::Chain(_)
+            | Message::FinalBlocks { .. }
+            | Message::BlocksUnavailable { .. }
+    )
+}
+
 /// Returns the frame that must precede every consensus message on a connection.
 pub fn create_head_frame(replica: &Replica) -> PeerFrame {
-    PeerFrame::Consensus(Message::FinalHead(Box::new(replica.chain.get_head_proof())))
+    PeerFrame::Consensus(create_head_message(replica))
+}
+
+fn create_head_message(replica: &Replica) -> Message {
+    Message::FinalHead(Box::new(replica.chain.get_head_proof()))
 }
 
 /// Returns whether `newer` is of a log that resumed below `older` after that was final. In one log a later block is
@@ -102,16 +118,28 @@ impl Driver {
         Self { are_heads_announced: false, ..self }
     }
 
+    /// A sequencer that has connected with a head from before a recovery could otherwise not lead until each peer has
+    /// polled its holdings, which takes 50 ms for each node.
+    pub(super) fn announce_reached_head(&mut self, host: &mut impl Host, now_us: u64) {
+        if self.are_heads_announced && self.replica.role == Role::Sequencer {
+            self.peers.send_message(host, now_us, Recipients::All, create_head_message(&self.replica));
+        }
+    }
+
     /// Returns the input that the core gets for `input`, if any.
     pub(super) fn filter_replaced_logs(&mut self, host: &mut impl Host, input: Input) -> Option<Input> {
-        let is_forked =
-            self.published_status.is_some_and(|it| matches!(it.stall_reason, Some(StallReason::Fork { .. })));
+        let stall_reason = self.published_status.and_then(|it| it.stall_reason);
+        let is_forked = matches!(stall_reason, Some(StallReason::Fork { .. }));
+        let is_lock_suspected = self.stored_lock_check.is_pending()
+            && matches!(stall_reason, Some(StallReason::AwaitingHandshake { .. }));
         match &input {
             // A peer that is behind cannot tell that this node's certificates are replaced, and would relay them.
             Input::PeerConnected(_) | Input::Message { .. } if is_forked => None,
             Input::Message { from, message: Message::FinalHead(proof) } => {
+                self.stored_lock_check.record_head(proof);
                 self.compare_head(host, *from, proof)
             }
+            Input::Message { message, .. } if is_lock_suspected && can_advance_log(message) => None,
             Input::Message { from, .. } if self.peer_logs.get(from).is_some_and(|it| it.is_replaced) => None,
             Input::Message { from, message: Message::HandshakeReply(reply) } => {
                 let head = self.peer_logs.get(from).and_then(|it| it.announced_head.as_ref());
@@ -187,6 +215,31 @@ impl Driver {
         }
         // The other peers have followed this node's log since they announced their heads.
         is_later.then(|| self.review_earlier_heads(host, proof)).flatten()
+    }
+
+    /// A node that was catching up can finalize buffered blocks of a replaced log after its peers have announced their
+    /// heads. Returns the height of such a fork.
+    pub(super) fn review_own_head(&mut self, now_us: u64) -> Option<u64> {
+        let height = self.core.get_final_height();
+        if std::mem::replace(&mut self.reviewed_height, height) == height {
+            return None;
+        }
+        let own_us = self.replica.chain.get_head().timestamp_us;
+        let mut own_head = None;
+        let mut newer_heads = Vec::new();
+        for log in self.peer_logs.values_mut().filter(|log| !log.is_replaced) {
+            let is_newer = log.announced_head.as_ref().is_some_and(|proof| {
+                proof.header.timestamp_us > own_us
+                    && is_replaced_by(
+                        own_head.get_or_insert_with(|| self.replica.chain.get_head_proof()),
+                        proof,
+                    )
+            });
+            if is_newer && log.admit_comparison(now_us) {
+                newer_heads.extend(log.announced_head.clone());
+            }
+        }
+        newer_heads.iter().find(|proof| self.is_certified(proof)).map(|proof| proof.header.height.min(height))
     }
 
     /// Returns a final header that shows that `proof` is of a replaced log. `proof` needs no certificate, since the

@@ -18,6 +18,7 @@ mod false_time;
 mod false_timeouts;
 mod fork;
 mod frame;
+mod hide_slow_syncs;
 mod invalid_blocks;
 mod lying_server;
 mod postdate;
@@ -79,6 +80,8 @@ pub enum Behavior {
     Postdate,
     /// Only scenarios use it.
     FalseSlowSyncs,
+    /// Only a scenario uses it.
+    HideSlowSyncs,
     /// Only scenarios use it.
     DelayCatchUp(DelayCatchUp),
 }
@@ -138,6 +141,7 @@ impl Behavior {
             Self::Crawl => Box::new(crawl::Crawl::new(&mut world.rng)),
             Self::FalseTime => Box::new(false_time::FalseTime::new(world)),
             Self::FalseSlowSyncs => Box::new(false_slow_syncs::FalseSlowSyncs),
+            Self::HideSlowSyncs => Box::new(hide_slow_syncs::HideSlowSyncs),
             Self::Postdate => Box::new(postdate::Postdate),
             Self::DelayCatchUp(liar) => Box::new(liar),
             Self::ExtendBoundary => Box::new(extend_boundary::ExtendBoundary),

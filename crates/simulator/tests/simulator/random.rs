@@ -41,7 +41,8 @@ fn verifier_that_lying_leaders_leave_out_votes() {
     require_passes(0..200, RunOptions { scenario_seed: Some(15029758), ..RunOptions::default() });
 }
 
-/// Known issue: a liar floods blocks of 4 operations, and none of the activations, whose ids last 600 ms, becomes final.
+/// Known issue: the load is almost three times what blocks of 4 operations carry. Each activation has a weight of 25, and
+/// its id expires after 600 ms in the queues. One becomes final 0.7 s after the load stops.
 #[test]
 #[should_panic(expected = "for the change of the epoch")]
 fn epoch_changes_beside_a_flood_with_a_short_id_window() {
@@ -49,9 +50,7 @@ fn epoch_changes_beside_a_flood_with_a_short_id_window() {
     require_passes([51002173], options);
 }
 
-/// Known issue, not traced: after the faults, a divergence and a restart handshake leave no quorum for over 5 s.
 #[test]
-#[should_panic(expected = "for a new final block")]
 fn log_resumes_after_a_divergence_and_a_restart() {
     require_passes([50025918], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
 }

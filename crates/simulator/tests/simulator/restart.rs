@@ -86,3 +86,33 @@ fn verifiers_replay_their_own_blocks_whose_certificate_was_withheld_until_a_powe
         simulation.run_until(RESUME_TIMEOUT_US, "the withheld blocks", is_final).unwrap();
     }
 }
+
+/// In some seeds the liar shows that certificate to a starting verifier, which then leaves its state unloaded.
+#[test]
+fn needed_verifier_gets_a_state_although_only_a_liar_has_the_certificate_of_the_probed_head() {
+    const LIAR: NodeIndex = 3;
+    const HONEST_SEQUENCER: NodeIndex = 5;
+    for seed in 0..16 {
+        let mut setup = Setup { submission_interval_us: 5 * MILLISECOND, ..Setup::new(seed, &[1; 4], 2) };
+        setup.core.state_sync_threshold = Some(StateSyncThreshold { cost_per_block: 1, fixed_cost: 10 });
+        (setup.probe.min_account_count, setup.probe.min_log_age_us, setup.has_state_loader) = (0, 0, true);
+        setup
+            .adversaries
+            .extend([(SEQUENCER, Behavior::WithholdCertificates), (LIAR, Behavior::LyingServer)]);
+        let mut simulation = Simulation::new(setup);
+        simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
+        simulation.run_for(100 * MILLISECOND).unwrap();
+        simulation.crash_node(HONEST_SEQUENCER, CrashMode::KeepUnsynced);
+        let is_withheld = |it: &Simulation| it.get_certifiable_height() >= it.get_published_height() + 10;
+        simulation.run_until(RESUME_TIMEOUT_US, "withheld certificates", is_withheld).unwrap();
+        simulation.crash_node(SEQUENCER, CrashMode::KeepUnsynced);
+        for node in 0..LIAR {
+            simulation.crash_node(node, CrashMode::KeepUnsynced);
+            simulation.start_node(node, 0);
+        }
+        simulation.run_for(10 * MILLISECOND).unwrap();
+        simulation.crash_node(LIAR, CrashMode::KeepUnsynced);
+        simulation.start_node(HONEST_SEQUENCER, 0);
+        simulation.wait_for_new_receipt(RESUME_TIMEOUT_US).unwrap();
+    }
+}

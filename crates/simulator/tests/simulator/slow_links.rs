@@ -3,7 +3,7 @@
 use attestlog_consensus::StateSyncThreshold;
 use attestlog_network::DisseminationMethod;
 use attestlog_simulator::{
-    Behavior, CostModel, MILLISECOND, Payment, SECOND, Setup, Simulation, Traffic, Uplink,
+    Behavior, CostModel, MILLISECOND, Payment, SECOND, Setup, Simulation, Traffic, Uplink, ViolationKind,
     create_overload_setup,
 };
 use attestlog_storage::CrashMode;
@@ -191,6 +191,43 @@ fn payments_commit_while_the_fast_verifiers_are_a_blocking_set_but_no_quorum() {
         check_slow_syncs(&[2, 3], &[], sync_us);
         check_slow_syncs(&[3], &[2, 5], sync_us);
     }
+}
+
+/// Requires a receipt within 30 s for each of 5 payments, while each of `sync_delays_us` applies to its verifier.
+fn require_receipts(setup: Setup, sync_delays_us: &[(NodeIndex, u64)]) {
+    let mut simulation = crate::start_cluster(setup);
+    sync_delays_us.iter().for_each(|(node, delay_us)| simulation.delay_syncs(*node, *delay_us));
+    for _ in 0..5 {
+        let result = simulation.wait_for_new_receipt(30 * SECOND);
+        assert!(!result.as_ref().is_err_and(|it| it.kind == ViolationKind::NoProgress), "the log stops");
+        result.unwrap();
+    }
+}
+
+#[test]
+fn payments_commit_while_one_disk_hangs_and_that_of_a_needed_verifier_is_slow() {
+    for sync_us in [SECOND, 1_500 * MILLISECOND, 2 * SECOND] {
+        require_receipts(Setup::new(1, &[3, 3, 2, 2], 2), &[(0, 3600 * SECOND), (3, sync_us)]);
+    }
+}
+
+/// Known issue: a verifier believes the lowest statement, so the fast ones end each view before the slow ones have synced.
+#[test]
+#[should_panic(expected = "the log stops")]
+fn payments_commit_although_a_sequencer_hides_the_slow_syncs_of_needed_verifiers() {
+    let mut setup = Setup::new(1, &[30, 25, 25, 20], 4);
+    setup.adversaries.insert(4, Behavior::HideSlowSyncs);
+    require_receipts(setup, &[(2, 2 * SECOND), (3, 2 * SECOND)]);
+}
+
+/// Known issue: the liar answers pings, so the sequencers count it towards a quorum with fast disks.
+#[test]
+#[should_panic(expected = "the log stops")]
+fn payments_commit_although_a_verifier_withholds_its_votes_beside_a_slow_disk() {
+    let mut setup = Setup::new(1, &[3, 3, 2, 2], 2);
+    setup.adversaries.insert(0, Behavior::Coalition);
+    setup.strategy = "vote_delay=never".parse().unwrap();
+    require_receipts(setup, &[(3, 2 * SECOND)]);
 }
 
 /// The liars withhold their votes, so the slow verifier is needed, and they get long views until its disk recovers.

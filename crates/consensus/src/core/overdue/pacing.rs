@@ -125,4 +125,15 @@ mod tests {
             [100, 102, 200, 300, 302, 318]
         );
     }
+
+    /// Known issue: only a new Control connection resets the backoff, and a report uses another lane.
+    #[test]
+    #[should_panic(expected = "the lost report is not repeated")]
+    fn lost_report_is_repeated_within_five_seconds() {
+        // As `count_reserved_bytes` gives for 200 kB and 10 verifiers.
+        const BYTE_COUNT: usize = 4_000_000;
+        let mut recipient = Recipient::default();
+        assert!(recipient.try_start_report(BYTE_COUNT, 0));
+        assert!(recipient.try_start_report(BYTE_COUNT, 5_000_000), "the lost report is not repeated");
+    }
 }
