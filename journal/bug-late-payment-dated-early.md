@@ -14,7 +14,7 @@ The whole call waits, so that it keeps its order. No format or protocol changes.
 **Cost.** A submitter that has verified no header for 5 s adds one lookup, one read and 10 ms to such a call. After a stop of over 5 s the call waits for the first new block, and for its next lookup,
 at most 1 s later. The 5 s bound starts only then. Ids of the current time cost nothing.
 
-**Not covered.** A signer that speaks the client port's protocol without the submitter. A gateway holds signed envelopes back like its own.
+**Not covered.** A submitter of release 0.2.0, or a signer that speaks the client port's protocol without one. A test in `clocks.rs` shows that, and is expected to fail. A gateway holds signed envelopes back like its own.
 
 **Fixes that were not chosen.**
 

@@ -31,6 +31,7 @@ That lowers the rate in an overload, and needs the limit in the epoch's configur
 | K56 | Three liars, and a progress timeout of 2 s, as for 1,000 verifiers: 6.1 s | A short term is 0.8 of that timeout. The timers of 301 verifiers keep the bound. | `known_delays.rs` |
 | K57, K64 | A leader that delays each proposal by 40 ms keeps its turns, and p99 is 77 ms instead of 17 | Verifiers time a block from its arrival, and origins report a lag from 100 ms on. With 90 ms, p99 is 18 ms again. A block's timestamp is no measure, because the leader chooses it. | `known_delays.rs` |
 | K58 | With pauses of up to 300 ms on every node, an honest sequencer is skipped in 2 of 4 seeds | Not traced. Two pauses in its terms probably count as two stalls. The slowest payment took 506 ms. | `known_delays.rs` |
+| K59, K60 | One adaptive liar with a signer's key: p99 is 849 ms, and across sites a payment takes 1.2 to 1.4 s | It keeps its turns, and a client's retry timeout adds to its short term. The misses that floods and false credit cause on real machines do not appear in the simulator. | `known_delays.rs` |
 | K66 | Liars keep a verifier that their quorum does not need from voting | It gets each block after its certificate. The log grows, and it votes once it is needed, so no client is affected. | `random.rs` |
 
 No fix was tried for these. Seed 40004700 (K62) breaks no promise: 40 variants waited at most 4.7 s for a block.

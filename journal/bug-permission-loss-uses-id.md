@@ -10,6 +10,7 @@
 refuses it. The refusal flags the affected groups, so that the submitter signs the others again. Operations without an origin are their signer's own, and are still rejected.
 
 **Cost.** A new refusal on the client port. Such a request waits for up to 10 s. A lying sequencer can still include it, and the rejection is then true.
+`block_with_a_group_that_honest_builders_withhold_is_refused` is expected to fail. Refusing such a block would be a new rule for votes.
 
 **Corrections,** after the fix's tester. Keyed groups were exempt, so their ids looked up as `rejected` although the request paid later. And an envelope with a resent
 operation was never split, so other tokens' payments waited in it.

@@ -20,7 +20,8 @@ starvation of a sequencer between two large reports, and so break the 5 s bound 
 | A pause of 2 s during a large report silenced the origin for 16 s, and payments took 7 s. | It takes two late acknowledgements in a row, and small reports never wait. |
 | Verifiers of 0.2.0 never acknowledge, with the same effect. | Before protocol version 3, a verifier is paced only after its first acknowledgement. |
 
-**Cost.** Before version 3, the reports until then can still fill a slow link.
+**Cost.** Before version 3, the reports until then can still fill a slow link. A large report that is lost while the Control connection survives is repeated only after its
+transit time on the slowest link: `lost_report_is_repeated_within_five_seconds` is expected to fail.
 
 **Tests.** `reports_to_many_verifiers_do_not_fill_the_links_of_the_sequencers`, `burst_commits_although_verifiers_that_the_quorum_needs_receive_slowly`, the unit test in `overdue/pacing.rs`, and the cases
 `stress/reports_saturate_sequencer_links`, `stress/burst_stops_log_with_slow_minority` and `stress/paused_report_silences_origin`.

@@ -14,7 +14,7 @@ Its replies are now announced too, and no request ages while a slow link is busy
 In one real run at 4 Mbit/s the log resumed after 18 s, and before the fix not within 50 s.
 
 **A regression**, found by the independent test of this fix: after a cut-off of 4 s during a replay, payments waited for up to 57 s. The senders had closed their lanes and lost the announced replies, while their idle
-Control connections survived. Any closed connection now cancels every announcement, and the sequencers' connections close in such an outage. A cut between verifiers alone can still cost 10 s.
+Control connections survived. Any closed connection now cancels every announcement, and the sequencers' connections close in such an outage. A cut between verifiers alone can still cost 10 s, which a scenario in `crates/consensus/tests/scenarios/catch_up.rs` shows as an expected failure.
 The exact signal would be the bytes of a partial frame, which the network does not report.
 
 **What remains.** Of five real state syncs at 4 Mbit/s, three let the log resume after 14 to 25 s, and two did not within 50 s. In the one whose log was read, the state had one source,

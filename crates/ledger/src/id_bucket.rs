@@ -176,4 +176,16 @@ mod tests {
             assert_eq!(bucket.find_position(key), (position < first_position + 60).then_some(position));
         }
     }
+
+    /// Known issue: a cell has no checksum. See `journal/bug-damaged-memory-of-ids-and-indexes.md`.
+    #[test]
+    #[should_panic(expected = "the damaged id counts as new")]
+    fn id_with_a_flipped_bit_does_not_count_as_new() {
+        let key = BucketKey::from_uuid(7, &KeyedHasher::new([1; 4]));
+        let mut bucket = IdBucket::new(1, &mut PagePool::default());
+        assert!(bucket.insert(key, 5) && !bucket.insert(key, 6));
+        let (index, _) = bucket.find_cell(key);
+        bucket.pages[0][index] ^= 1 << KEY_SHIFT;
+        assert!(!bucket.insert(key, 6), "the damaged id counts as new");
+    }
 }

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use attestlog_consensus::{Certificates, CoreConfig, Input, Message, StateSyncReason, StateSyncThreshold};
+use attestlog_consensus::{
+    Announcement, Certificates, CoreConfig, Input, Message, StateSyncReason, StateSyncThreshold, TrafficClass,
+};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
@@ -253,4 +255,25 @@ fn refusals_of_a_hedged_request_cause_a_bounded_number_of_requests() {
         }
     }
     assert!((10..500).contains(&*request_count.borrow()), "{request_count:?}");
+}
+
+/// Known issue: the replies are lost with the senders' lanes, and no connection of the needed verifier closes.
+#[test]
+#[should_panic(expected = "the lost replies hold the replay")]
+fn needed_verifier_replays_soon_after_a_cut_between_the_verifiers_has_lost_announced_replies() {
+    let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+    cluster.kill_node(3);
+    cluster.run_for(100 * MS);
+    cluster.filter =
+        Box::new(|_, to, message| to != 0 || message.get_traffic_class() == TrafficClass::Control);
+    cluster.start_node(0);
+    cluster.run_for(100 * MS);
+    let height = cluster.get_height();
+    let announcement = Announcement { first_height: 1, last_height: height, byte_count: 1 << 20 };
+    for from in 1..3 {
+        cluster.apply_input(0, Input::Message { from, message: Message::Announcement(announcement) });
+    }
+    cluster.filter = Box::new(|_, _, _| true);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_height() > height, "the lost replies hold the replay");
 }

@@ -303,4 +303,19 @@ mod tests {
             filter.get_allocated_bytes()
         );
     }
+
+    /// Known issue: a bucket has no checksum. See `journal/bug-damaged-memory-of-ids-and-indexes.md`.
+    #[test]
+    #[should_panic(expected = "the damaged key counts as absent")]
+    fn key_with_a_flipped_bit_does_not_count_as_absent() {
+        let (mut filter, fingerprint) = (KeyFilter::new(KeyedHasher::new([1; 4])), create_fingerprint(1));
+        filter.insert_key(&fingerprint, 0, &(0..1));
+        assert!(filter.find_pages(&fingerprint, &(0..1)).contains(&0));
+        let entry = filter.create_entry(&fingerprint, 0);
+        let shards = filter.shards.as_mut().unwrap();
+        for home in BTreeSet::from(shards.get_homes(entry)) {
+            shards.buckets[home].low_tags[0] ^= 1;
+        }
+        assert!(!filter.find_pages(&fingerprint, &(0..1)).is_empty(), "the damaged key counts as absent");
+    }
 }

@@ -251,15 +251,17 @@ fn lies_about_streams_and_credits_cost_little_and_list_no_honest_sequencer() {
     }
 }
 
+/// With a signer's key, this liar keeps its turns.
+pub const ADAPTIVE_STRATEGY: &str = "lie_period=8000 probation_terms=1 idle_spacing=480 first_proposal=90 \
+    proposal_targets=blocking_set omits_bodies=yes lock_delay=90 finality_delay=never \
+    handover_delay=never end_term_delay=never reply_delay=40 false_term_ending=yes padding=own \
+    ramps_delay=yes refusal=partly_logged false_reports=distinct batch_delay=10 \
+    equivocates_batches=yes stream_flood=valid bulk_claim=clients client_flood=no_backlog \
+    timeout_delay=290";
+
 #[test]
 fn liar_cannot_add_the_longest_retry_timeout_to_its_term() {
-    let strategy = "lie_period=8000 probation_terms=1 idle_spacing=480 first_proposal=90 \
-        proposal_targets=blocking_set omits_bodies=yes lock_delay=90 finality_delay=never \
-        handover_delay=never end_term_delay=never reply_delay=40 false_term_ending=yes padding=own \
-        ramps_delay=yes refusal=partly_logged false_reports=distinct batch_delay=10 \
-        equivocates_batches=yes stream_flood=valid bulk_claim=clients client_flood=no_backlog \
-        timeout_delay=290";
-    require_max_delay(Attack { seed: 3, ..create_attack(1, strategy) }, SECOND);
+    require_max_delay(Attack { seed: 3, ..create_attack(1, ADAPTIVE_STRATEGY) }, SECOND);
 }
 
 /// The faulty verifiers do not vote, so one honest verifier that objects ends the honest sequencer's term.

@@ -3,7 +3,7 @@
 use attestlog_simulator::{Attack, MILLISECOND, SECOND, SequencerFault, Setup, run_sequencer_fault};
 
 use crate::RESUME_TIMEOUT_US;
-use crate::attacks::{create_attack, require_max_delay};
+use crate::attacks::{ADAPTIVE_STRATEGY, create_attack, require_max_delay};
 
 const CENSORS: &str = "term=never short_term=never envelope_delay=never credit_claim=unlimited false_reports=distinct vote_delay=never";
 
@@ -62,4 +62,24 @@ fn pauses_of_300_ms_on_every_node_cost_no_sequencer_its_turns() {
             run_sequencer_fault(setup, SequencerFault::Hiccups { max_pause_ms: 300 }, 20 * SECOND).unwrap();
         assert!(!outcome.skips_honest_sequencer, "an honest sequencer is skipped with seed {seed}");
     }
+}
+
+/// A client's retry timeout and the liar's short term add up to 1.2 to 1.4 s.
+#[test]
+#[should_panic(expected = "achieved")]
+fn one_adaptive_liar_delays_no_payment_by_a_second_across_sites() {
+    for seed in 1..=8 {
+        require_max_delay(Attack { seed, has_sites: true, ..create_attack(1, ADAPTIVE_STRATEGY) }, SECOND);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the liar raises p99")]
+fn one_adaptive_liar_raises_p99_by_at_most_half() {
+    let [healthy, attacked] =
+        ["", ADAPTIVE_STRATEGY].map(|strategy| create_attack(1, strategy).run().unwrap());
+    assert!(
+        2 * attacked.p99_us <= 3 * healthy.p99_us,
+        "the liar raises p99: {attacked:?}, healthy {healthy:?}"
+    );
 }
