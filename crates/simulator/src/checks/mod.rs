@@ -79,6 +79,8 @@ pub(crate) struct Checker {
     /// Verifiers with an injected execution fault, which may attest an invalid block.
     pub diverging_nodes: BTreeSet<NodeIndex>,
     lost_records: BTreeMap<NodeIndex, LostRecord>,
+    /// The highest view of a signature that a verifier may have lost with a disk. It stays after the verifier rejoins.
+    last_lost_views: BTreeMap<NodeIndex, u64>,
     last_signed_views: BTreeMap<NodeIndex, u64>,
     committed_heights: BTreeMap<NodeIndex, u64>,
     /// The honest signers of each vote.
@@ -109,6 +111,7 @@ impl Checker {
             byzantine_nodes,
             diverging_nodes: BTreeSet::new(),
             lost_records: BTreeMap::new(),
+            last_lost_views: BTreeMap::new(),
             last_signed_views: BTreeMap::new(),
             committed_heights: BTreeMap::new(),
             voters: BTreeMap::new(),
@@ -161,13 +164,23 @@ impl Checker {
         let last_signed_view = self.last_signed_views.get(&node).copied().unwrap_or(0);
         let is_hidden = is_hidden || self.lost_records.get(&node).is_some_and(|lost| lost.is_hidden);
         self.lost_records.insert(node, LostRecord { last_signed_view, is_hidden });
+        self.last_lost_views.insert(node, last_signed_view);
     }
 
     /// A false amnesia is safe, but it uses up the fault budget: after a power cut it could stop the log.
     pub fn observe_amnesia(&mut self, node: NodeIndex, reason: &str) {
-        if !self.is_byzantine(node) && !self.lost_records.contains_key(&node) {
+        // A verifier that has rejoined with one kind of vote can still meet a lost signature of another kind.
+        let is_signature_lost = parse_signature_view(reason)
+            .zip(self.last_lost_views.get(&node))
+            .is_some_and(|(view, last_lost_view)| view <= *last_lost_view);
+        if !self.is_byzantine(node) && !self.lost_records.contains_key(&node) && !is_signature_lost {
             let detail = format!("verifier {node} lost no synced data, but reports that {reason}");
             self.report_violation(ViolationKind::UnexpectedFailure, detail);
         }
     }
+}
+
+/// Returns the view of the signature that the reason of an amnesia names, if any.
+fn parse_signature_view(reason: &str) -> Option<u64> {
+    reason.split_once("view: ")?.1.split([',', ' ']).next()?.parse().ok()
 }
