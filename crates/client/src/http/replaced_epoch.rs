@@ -4,6 +4,9 @@
 //! a verified header. A certificate from the last epoch that both logs share decides instead. The other servers are
 //! also asked for one before an old boundary is adopted, since a server that missed the restore still has its valid proof.
 
+use std::future::ready;
+use std::sync::Arc;
+
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{FinalityProof, Header};
@@ -11,7 +14,6 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::Trust;
 use super::error::ServerError;
 use super::replaced_log::{CHECK_INTERVAL, CHECK_TIMEOUT};
 use super::server::Server;
@@ -22,44 +24,37 @@ use crate::get_cluster_time_us;
 /// The boundary that was last checked before its adoption, when that check ended, and whether it is replaced.
 pub(super) type BoundaryCheck = Mutex<Option<(Header, Instant, bool)>>;
 
-impl Trust {
-    /// Returns whether a server other than the one at `url` proves that a restore has dropped an epoch of `candidate`.
-    async fn is_epoch_dropped(&self, url: &str, candidate: &EpochChain) -> bool {
-        let (servers, known_epoch) =
-            (self.epoch_confirmer.list_servers(), self.verifier.get_committee().epoch);
-        let other_servers = servers.iter().filter(|server| server.url != url);
-        let mut proofs = FuturesUnordered::from_iter(
-            other_servers.map(|server| server.fetch_last_shared_epoch_proof(candidate, known_epoch)),
-        );
-        while let Some(proof) = proofs.next().await {
-            if proof.is_some_and(|proof| {
-                find_contradicted_boundary(candidate, &proof).is_some()
-                    && has_current_signers(candidate, &proof)
-            }) {
-                return true;
-            }
-        }
-        false
-    }
+/// Returns whether one of `servers` proves that a restore has dropped an epoch of `candidate` after `known_epoch`.
+async fn is_epoch_dropped(servers: &[Arc<Server>], candidate: &EpochChain, known_epoch: u64) -> bool {
+    let is_evidence = |proof: FinalityProof| {
+        find_contradicted_boundary(candidate, &proof).is_some() && has_current_signers(candidate, &proof)
+    };
+    let proofs = servers.iter().map(|server| server.fetch_last_shared_epoch_proof(candidate, known_epoch));
+    FuturesUnordered::from_iter(proofs).any(|proof| ready(proof.is_some_and(is_evidence))).await
 }
 
 impl Server {
     /// Call it before adopting `candidate`, whose proofs this server sent.
     pub(super) async fn check_new_boundary(&self, candidate: &EpochChain) -> Result<(), ServerError> {
         let boundary = *candidate.get_latest().get_base_header();
+        let (own, mut others): (Vec<_>, Vec<_>) =
+            self.trust.epoch_confirmer.list_servers().into_iter().partition(|server| server.url == self.url);
+        others.retain(|server| !server.is_silent());
         // A restore takes longer than a header is recent.
-        if is_recent(&boundary, get_cluster_time_us()) {
-            return Ok(());
-        }
-        let (trust, url, candidate) = (self.trust.clone(), self.url.clone(), candidate.clone());
+        let needs_check = !others.is_empty() && !is_recent(&boundary, get_cluster_time_us());
+        let Some(server) = own.into_iter().next().filter(|_| needs_check) else { return Ok(()) };
+        let (known_epoch, candidate) = (self.trust.verifier.get_committee().epoch, candidate.clone());
         // A task, so that calls with a shorter timeout do not cancel it every time.
         let check = tokio::spawn(async move {
-            let mut last_check = trust.boundary_check.lock().await;
+            let mut last_check = server.trust.boundary_check.lock().await;
             if last_check
                 .is_none_or(|(header, time, _)| header != boundary || time.elapsed() >= CHECK_INTERVAL)
             {
-                let is_dropped = timeout(CHECK_TIMEOUT, trust.is_epoch_dropped(&url, &candidate)).await;
-                *last_check = Some((boundary, Instant::now(), is_dropped == Ok(true)));
+                let is_dropped = tokio::select! {
+                    true = server.has_recent_head(&candidate) => false,
+                    result = timeout(CHECK_TIMEOUT, is_epoch_dropped(&others, &candidate, known_epoch)) => result == Ok(true),
+                };
+                *last_check = Some((boundary, Instant::now(), is_dropped));
             }
             last_check.is_some_and(|(.., is_dropped)| is_dropped)
         });
@@ -67,6 +62,18 @@ impl Server {
             true => Err(describe_replaced_log(boundary.height).into()),
             false => Ok(()),
         }
+    }
+
+    /// Returns whether this server proves that the log of `epochs` is live, so that a silent server delays no call.
+    async fn has_recent_head(&self, epochs: &EpochChain) -> bool {
+        let Ok(Answer::Finality(proof)) =
+            self.send_query(0, false, Query::Finality(BlockSelector::Latest)).await
+        else {
+            return false;
+        };
+        proof.header.epoch == epochs.get_latest().epoch
+            && is_recent(&proof.header, get_cluster_time_us())
+            && epochs.verify_finality(&proof).is_ok()
     }
 
     /// Returns `error`, which is about a signed reply of this server, unless a restore explains it.

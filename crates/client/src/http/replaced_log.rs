@@ -22,6 +22,8 @@ use crate::get_cluster_time_us;
 
 /// The other servers may be down, so a call goes on without their verdict after this time.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Shorter, because reads of a live log wait for it too.
+const HOLDINGS_TIMEOUT: Duration = Duration::from_millis(500);
 /// No connection shows that a server has restarted.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -31,8 +33,8 @@ pub(super) type HeadCheck = Mutex<Option<(Instant, Option<u64>)>>;
 impl Trust {
     /// Ends once most nodes have answered, so that a silent one delays no read.
     async fn collect_pauses(self: Arc<Self>) {
-        let (servers, deadline) = (self.epoch_confirmer.list_servers(), Instant::now() + CHECK_TIMEOUT);
-        let nodes = servers.iter().filter(|server| !server.is_gateway);
+        let (servers, deadline) = (self.epoch_confirmer.list_servers(), Instant::now() + HOLDINGS_TIMEOUT);
+        let nodes = servers.iter().filter(|server| !server.is_gateway && !server.is_silent());
         let mut replies =
             FuturesUnordered::from_iter(nodes.map(|node| async move { (node, node.fetch_holdings().await) }));
         let mut missing_count = replies.len() / 2 + 1;

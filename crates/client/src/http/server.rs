@@ -65,6 +65,8 @@ pub(super) struct Health {
     /// The calls that shared a request all report its failure. Until this time, those count as one.
     repeat_time: Option<Instant>,
     failure_count: u32,
+    /// Whether its last attempt reached the timeout.
+    is_silent: bool,
 }
 
 impl Health {
@@ -203,6 +205,11 @@ impl Server {
         }
     }
 
+    /// A check of another server's reply does not wait for such a server, or a call would pay twice for it.
+    pub fn is_silent(&self) -> bool {
+        self.get_health().is_silent
+    }
+
     pub fn get_health(&self) -> Health {
         *self.health.lock().expect("no holder panics")
     }
@@ -214,6 +221,7 @@ impl Server {
 
     pub fn record_success(&self) {
         let mut health = self.health.lock().expect("no holder panics");
+        health.is_silent = false;
         (health.failure_count, health.call_failure_time, health.success_time) =
             (0, None, Some(Instant::now()));
     }
@@ -226,6 +234,7 @@ impl Server {
     pub fn record_failure(&self, error: &ServerError) -> String {
         let (now, description) = (Instant::now(), format!("{}: {error}", self.url));
         let mut health = self.health.lock().expect("no holder panics");
+        health.is_silent = matches!(error, ServerError::Timeout);
         let is_repeated = health.repeat_time.is_some_and(|time| now < time);
         if !is_repeated {
             let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << health.failure_count.min(8)));

@@ -19,6 +19,8 @@ use crate::{NodeError, get_cluster_time_us};
 
 /// A read with a minimum height needs no verifier, so it goes on without their verdict after this time.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the collection of pauses waits for a quorum, once a blocking set has answered.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 const UNDECIDED_DURATION: Duration = Duration::from_secs(5);
 const UNREACHED_DURATION: Duration = Duration::from_millis(200);
 
@@ -131,7 +133,8 @@ impl Connections {
         }
     }
 
-    /// Fails if one of `headers` lies in a pause that a blocking set states, unless the verifiers hold it.
+    /// Asks the verifiers about each of `headers` that lies in a stated pause. If they cannot tell, as after pruning, it
+    /// is replaced if a blocking set states that pause.
     pub(super) async fn check_stated_pauses(self: &Arc<Self>, headers: &[Header]) -> Result<(), NodeError> {
         if headers.is_empty() {
             return Ok(());
@@ -139,20 +142,26 @@ impl Connections {
         self.stated_pauses.ensure_recent(|| self.clone().collect_pauses()).await;
         let committee = self.cluster.get_committee();
         for header in headers {
-            let stake =
-                self.stated_pauses.list_sources(header).iter().map(|node| committee.get_stake(*node)).sum();
-            if committee.is_blocking(stake)
-                && self.find_header_in_log(header).await != Some(HeaderPresence::Held)
-            {
+            let nodes = self.stated_pauses.list_sources(header);
+            if nodes.is_empty() {
+                continue;
+            }
+            let is_replaced = match self.find_header_in_log(header).await {
+                Some(presence) => presence != HeaderPresence::Held,
+                None => committee.is_blocking(nodes.iter().map(|node| committee.get_stake(*node)).sum()),
+            };
+            if is_replaced {
                 return Err(describe_replaced_log(header.height));
             }
+            // Otherwise a false pause would cost these queries for every block.
+            nodes.iter().for_each(|node| self.stated_pauses.remove_source(node));
         }
         Ok(())
     }
 
-    /// The correct verifiers of any quorum are a blocking set, so it waits for no more.
+    /// A blocking set includes a correct verifier, and the correct ones of a quorum are a blocking set.
     async fn collect_pauses(self: Arc<Self>) {
-        let (committee, deadline) = (self.cluster.get_committee(), Instant::now() + CHECK_TIMEOUT);
+        let (committee, mut deadline) = (self.cluster.get_committee(), Instant::now() + CHECK_TIMEOUT);
         let ask_verifier = async |node| (node, self.get_connection(node).query_holdings().await);
         let (mut replies, mut stake) =
             (FuturesUnordered::from_iter(committee.get_verifiers().map(ask_verifier)), 0);
@@ -162,6 +171,9 @@ impl Connections {
             if let Ok(holdings) = reply {
                 stake += committee.get_stake(node);
                 self.stated_pauses.record_holdings(node, holdings);
+            }
+            if committee.is_blocking(stake) {
+                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
             }
         }
     }

@@ -185,15 +185,18 @@ async fn new_reader_refuses_a_replaced_head_before_the_first_new_block() {
     assert!(error.to_string().contains("a quorum of verifiers has not reached"), "{error}");
 }
 
-/// Makes `nodes` state that the log pauses from `age_us` ago until a second ago.
-fn state_pause(cluster: &MockCluster, nodes: impl IntoIterator<Item = NodeIndex>, age_us: u64) {
-    let replaced_times_us = vec![get_unix_time_us() - age_us..=get_unix_time_us() - 1_000_000];
+/// Makes `nodes` state that the log pauses around the replaced blocks. If `is_pruned`, they have no old headers.
+fn state_pause(cluster: &MockCluster, nodes: impl IntoIterator<Item = NodeIndex>, is_pruned: bool) {
+    let replaced_times_us = vec![get_unix_time_us() - 2 * REPLACED_AGE_US..=get_unix_time_us() - 1_000_000];
     let holdings = Holdings { replaced_times_us, ..Holdings::default() };
     let status = NodeStatus { latest_protocol_version: HOLDINGS_VERSION, ..NodeStatus::default() };
     cluster.set_query_handler(nodes, move |chain, node, query| {
         let answer = match query {
             Query::Status => Answer::Status(status.clone().into()),
             Query::Holdings => Answer::Holdings(holdings.clone().into()),
+            Query::Finality(BlockSelector::Height(_)) if is_pruned => {
+                return Some(Err(QueryError::Pruned("pruned".into())));
+            }
             _ => return Some(chain.answer_query(node, query)),
         };
         Some(Ok(QueryReply { height: chain.get_height(), answer }))
@@ -203,7 +206,14 @@ fn state_pause(cluster: &MockCluster, nodes: impl IntoIterator<Item = NodeIndex>
 #[tokio::test]
 async fn new_reader_refuses_a_replaced_block_from_a_node_that_shows_the_current_head() {
     let (_timers, cluster) = (stop_timers(), start_with_stale_observer(9, true));
-    state_pause(&cluster, MAJORITY, 2 * REPLACED_AGE_US);
+    state_pause(&cluster, MAJORITY, false);
+    assert!(!is_replaced_block_read(&cluster).await, "a replaced block was read");
+}
+
+#[tokio::test]
+async fn new_reader_refuses_a_replaced_block_whose_height_the_verifiers_have_pruned() {
+    let (_timers, cluster) = (stop_timers(), start_with_stale_observer(9, true));
+    state_pause(&cluster, MINORITY.into_iter().chain(MAJORITY), true);
     assert!(!is_replaced_block_read(&cluster).await, "a replaced block was read");
 }
 
@@ -211,7 +221,7 @@ async fn new_reader_refuses_a_replaced_block_from_a_node_that_shows_the_current_
 async fn minority_that_states_a_false_pause_hides_no_block() {
     let (_timers, cluster) = (stop_timers(), MockCluster::start());
     cluster.lock_chain().append_block_at(get_unix_time_us() - REPLACED_AGE_US, &[]);
-    state_pause(&cluster, MINORITY, 2 * REPLACED_AGE_US);
+    state_pause(&cluster, MINORITY, false);
     cluster.set_query_handler(MAJORITY, |_, _, _| Some(Err(QueryError::NotReady)));
     cluster.lock_chain().append_block(&[]);
     let reader = cluster.create_reader().with_pinned_node(OBSERVER);
