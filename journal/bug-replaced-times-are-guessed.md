@@ -18,12 +18,16 @@ when only one observer has kept its disk since the recovery.
 
 **Cost.** Pruning reads the headers of version 2 once. Beyond 256 pauses the shortest are dropped.
 
+**A regression, and its fix.** If only nodes with less than a third of the stake knew of a recovery, and those stopped, a quorum's silence about it confirmed a returning disk.
+A quorum lacks a recovery's times in two cases: release 0.2.0 ran it, or they lost their disks afterwards, which takes a later recovery. So a block of protocol version 2, or one
+that any known recovery follows, is now confirmed without a hash only while every member answers. Such blocks stay hidden while a member is down, until it returns or is removed.
+Always requiring every member would hide an observer's history after each long outage in a cluster that was never recovered. Storing a lone statement would let a liar hide it for good.
+
 **Still open.** Each has a test that is expected to fail.
 
 - A lone statement keeps blocks below a gap hidden while its node runs. The status names that node.
-- **This fix caused one:** if only nodes with less than a third of the stake know of a recovery, the others have pruned its blocks, and those nodes stop, a returning disk can be
-  confirmed. It needs the other verifiers to have lost their disks since. Before, a liar could hide any history for good and stop all pruning. A proof of two consecutive headers
-  with each range would decide both items, and is left to try.
+- If every node that knew of a recovery has lost its disk or left, a returning disk can be confirmed. While the last such node is stopped, an archive of the replaced log
+  that no hash links is stated again. A proof of two consecutive headers with each range would let the others store it, but needs a new message.
 - Release 0.2.0 has also pruned the blocks around its recovery. `accept-loss` of the gap then confirms that log's blocks, and its archive below a hole counts.
 - The recovered cluster's time is behind even the first replaced block, or the returning node has pruned its blocks in the pause.
   Storing the hash of the first new block with each pause is left to try.

@@ -195,16 +195,36 @@ impl BlockConfirmer {
             committee.is_quorum(peers.chain([resources.replica.node]).map(|it| committee.get_stake(it)).sum())
         };
         let child_height = poll.height + 1;
+        // Release 0.2.0 recorded no recovery, and can run no such epoch.
+        let are_recoveries_recorded = (membership.epochs.find_committee(header.epoch))
+            .is_ok_and(|it| it.get_config().protocol_version >= HOLDINGS_VERSION);
         // A holder of the child gives the backfill a proof.
         let is_ruled_out = has_quorum(|stated| stated.lifetime_ms.is_some())
             && guard.list_holders(&(child_height..=child_height)).is_empty()
             && membership.epochs.check_certifying_keys(&header).is_ok()
-            // Release 0.2.0 recorded no recovery, and can run no such epoch.
-            && (membership.epochs.find_committee(header.epoch))
-                .is_ok_and(|it| it.get_config().protocol_version >= HOLDINGS_VERSION);
+            && are_recoveries_recorded;
         let is_confirmed = (is_ruled_out || (is_accepted(child_height) && has_quorum(|_| true)))
             && poll.answers.values().flatten().all(|hash| *hash == poll.hash);
-        if is_confirmed { resources.maintenance.apply_certified_hash(poll.height, poll.hash) } else { Ok(()) }
+        if !is_confirmed {
+            return Ok(());
+        }
+        // A quorum forgets a recovery only by losing its disks, which takes a later one.
+        let has_later_recovery = (guard.iter_holdings().map(|(_, stated)| stated).chain([&own]))
+            .any(|it| has_overlap(&it.replaced_times_us, &(header.timestamp_us..=u64::MAX)));
+        let is_silent = |node: &NodeIndex| {
+            *node != resources.replica.node && guard.iter_holdings().all(|(peer, _)| peer != *node)
+        };
+        if (has_later_recovery || !are_recoveries_recorded)
+            && let Some(node) = committee.get_nodes().find(is_silent)
+        {
+            return Err(StorageError::InvalidArgument(format!(
+                "{} does not answer, and may know of a recovery that has replaced the stored block at height {}, so \
+                 the blocks up to it stay hidden; start that node, or remove it from the cluster",
+                membership.roster.format_name(node),
+                poll.height
+            )));
+        }
+        resources.maintenance.apply_certified_hash(poll.height, poll.hash)
     }
 }
 

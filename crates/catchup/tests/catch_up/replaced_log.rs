@@ -231,9 +231,8 @@ fn running_liar_does_not_keep_blocks_below_a_gap_hidden() {
     assert!(cluster.nodes[0].store.reader.read_block(1).is_ok(), "the liar hides the blocks");
 }
 
-/// Known limit: the times of one peer are not stored, because it may lie. A statement with a proof would decide.
+/// Only that node has pruned the blocks around a recovery by release 0.2.0 after its upgrade.
 #[test]
-#[should_panic(expected = "the replaced block is served")]
 fn replaced_blocks_stay_hidden_after_the_only_node_that_knows_of_the_recovery_has_stopped() {
     let (mut cluster, _) = create_forked_cluster(100);
     let replaced_us = cluster.nodes[0].store.reader.get_final_header().timestamp_us;
@@ -244,6 +243,53 @@ fn replaced_blocks_stay_hidden_after_the_only_node_that_knows_of_the_recovery_ha
     let mut filter = create_pruned_filter(&cluster, 50);
     cluster.filter = Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer != 1));
     cluster.restart_node(0, CrashMode::DropUnsynced);
+    cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]);
+    cluster.run_for(5 * SECOND_US);
+    assert!(cluster.nodes[0].store.reader.read_block(8).is_err(), "the replaced block is served");
+}
+
+/// Verifier 0 hides heights 1 to 8, and the sequencer is silent. The verifiers know of a recovery after `kept_height`.
+fn create_cluster_with_silent_member(kept_height: usize) -> Cluster {
+    let mut cluster = Cluster::with_protocol_version(8, 100, Some(3));
+    let pause_us = get_time_us(&cluster, kept_height) + 1..=get_time_us(&cluster, kept_height + 1) - 1;
+    let mut filter = create_statement_filter(&cluster, 50, move |_, stated| {
+        stated.replaced_times_us = vec![pause_us.clone()];
+    });
+    cluster.filter = Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer != 4));
+    cluster.sync_state();
+    cluster.run_for(10 * SECOND_US);
+    cluster
+}
+
+/// In the later recovery the verifiers may have lost their disks, and with them the times of an earlier one.
+#[test]
+fn blocks_before_a_recovery_stay_hidden_until_every_member_has_answered() {
+    let mut cluster = create_cluster_with_silent_member(40);
+    assert_hides_old_blocks(&cluster, cluster.get_first_operation(6).id);
+    let reader = cluster.nodes[0].store.reader.clone();
+    let problems = reader.list_maintenance_problems();
+    assert!(problems[0].contains("sequencer-0 does not answer"), "{problems:?}");
+    cluster.filter = create_pruned_filter(&cluster, 50);
+    cluster.run_until(|_| reader.read_block(1).is_ok());
+}
+
+#[test]
+fn blocks_after_the_last_recovery_are_confirmed_although_a_member_is_silent() {
+    assert!(create_cluster_with_silent_member(3).nodes[0].store.reader.read_block(1).is_ok());
+}
+
+/// Known limit: the times of one peer are not stored, because it may lie. A statement with a proof would decide.
+#[test]
+#[should_panic(expected = "the replaced block is served")]
+fn replaced_blocks_stay_hidden_after_the_only_node_that_knew_of_the_recovery_has_lost_its_disk() {
+    let (mut cluster, _) = create_forked_cluster(100);
+    let replaced_us = cluster.nodes[0].store.reader.get_final_header().timestamp_us;
+    cluster.filter = create_statement_filter(&cluster, 50, move |peer, stated| {
+        stated.replaced_times_us.extend((peer == 1).then_some(replaced_us..=replaced_us));
+    });
+    cluster.sync_state();
+    cluster.run_for(5 * SECOND_US);
+    cluster.filter = create_pruned_filter(&cluster, 50);
     cluster.nodes[0].store.reader.set_accepted_losses(vec![9..=50]);
     cluster.run_for(5 * SECOND_US);
     assert!(cluster.nodes[0].store.reader.read_block(8).is_err(), "the replaced block is served");

@@ -79,8 +79,8 @@ fn recovery_whose_blocks_an_earlier_release_has_pruned_is_known() {
     assert!(!store.reader.list_replaced_times().is_empty(), "no time is recorded");
 }
 
-#[test]
-fn one_statement_withdraws_an_unlinked_archive_and_only_a_recorded_time_stops_pruning() {
+/// No hash links the archived heights 1 to 200 to the log.
+fn create_store_with_unlinked_archive() -> Store {
     let disk = create_pruning_disk(Some("/archive"));
     let mut store = disk.open_store().unwrap();
     store.writer.append(&[create_checkpoint(300)]).unwrap();
@@ -88,6 +88,26 @@ fn one_statement_withdraws_an_unlinked_archive_and_only_a_recorded_time_stops_pr
     grow_log(&mut store, 301..=350).unwrap();
     write_snapshot(&store, 350).unwrap();
     run_maintenance(&store, 3_000).unwrap();
+    store
+}
+
+/// Known limit: the times of one peer count only while it states them, because it may lie.
+#[test]
+#[should_panic(expected = "the replaced archive is stated")]
+fn unlinked_archive_stays_withdrawn_after_the_only_node_that_knows_of_the_recovery_has_stopped() {
+    let store = create_store_with_unlinked_archive();
+    let is_stated_with = |times_us| {
+        store.reader.set_stated_times(times_us);
+        run_maintenance(&store, 2_000).unwrap();
+        store.reader.read_holdings().stores_any(&(1..=200))
+    };
+    assert!(!is_stated_with(vec![get_time_us(150) + 1..=get_time_us(160)]));
+    assert!(!is_stated_with(Vec::new()), "the replaced archive is stated");
+}
+
+#[test]
+fn one_statement_withdraws_an_unlinked_archive_and_only_a_recorded_time_stops_pruning() {
+    let mut store = create_store_with_unlinked_archive();
     let is_stated = |store: &Store| store.reader.read_holdings().stores_any(&(1..=200));
     store.maintenance.add_replaced_times([get_pause_us(100)]).unwrap();
     run_maintenance(&store, 2_000).unwrap();
