@@ -2,7 +2,7 @@
 //!
 //! A backfill checks each block against the hash in its child. Below a lost block only a certificate can do that.
 //! A replaced log has certificates too, and retired keys can certify anything. So the block must be a known boundary,
-//! or be served by a blocking set of the latest committee. A certificate of the latest epoch also suffices below an
+//! or be served by a blocking set of the latest committee. A certificate of the current keys also suffices below an
 //! accepted loss, or if every holder serves its block: a last copy must be replicated without an operator.
 //! Neither holds for a block whose time a recovery has replaced.
 
@@ -33,10 +33,12 @@ impl Anchor {
         let is_replaced = search.replaced_times_us.iter().any(|it| it.contains(&self.header.timestamp_us));
         let committee = epochs.get_latest();
         let stake = self.confirming_peers.iter().flatten().map(|peer| committee.get_stake(*peer)).sum();
-        let is_epoch_ended = epochs.get_proof(self.header.epoch).is_some();
+        let is_boundary = epochs.get_proof(self.header.epoch).is_some_and(|it| it.boundary == self.header);
         committee.is_blocking(stake)
-            || ((is_epoch_ended || (!is_replaced && (search.is_loss_accepted || is_unanimous)))
-                && epochs.check_anchor(&self.header).is_ok())
+            || is_boundary
+            || (!is_replaced
+                && (search.is_loss_accepted || is_unanimous)
+                && epochs.check_current_keys(self.header.epoch).is_ok())
     }
 }
 

@@ -157,11 +157,11 @@ fn blocks_below_a_lost_range_are_backfilled_despite_an_anchor_without_its_block(
     cluster.check_log();
 }
 
-#[test]
-fn retired_keys_cannot_anchor_a_forged_block_in_a_lost_range() {
-    let mut cluster = create_cluster_with_gap(300);
+/// Ends the epoch after the last block, and gives verifier 1 `stake` in the next.
+fn end_epoch(cluster: &Cluster, stake: u64) {
     let mut epochs = EpochChain::new(cluster.keys.genesis.clone());
-    let next_config = cluster.keys.committee.get_config().create_successor();
+    let mut next_config = cluster.keys.committee.get_config().create_successor();
+    next_config.nodes[1].stake = stake;
     let last_header = cluster.blocks.last().unwrap().0.get_header();
     epochs
         .append_proof(TestKeys::new(&cluster.keys).prove_boundary(&epochs, last_header, next_config))
@@ -171,6 +171,34 @@ fn retired_keys_cannot_anchor_a_forged_block_in_a_lost_range() {
         let membership = Membership::new(epochs.clone(), None, false, own.clone(), key.clone());
         node.replica.set_membership(Arc::new(membership));
     }
+}
+
+/// Returns whether verifier 0 gets the blocks below an accepted loss from the sequencer, which alone holds them.
+fn is_backfilled_after_epoch_change(stake: u64) -> bool {
+    let mut cluster = create_cluster_with_gap(300);
+    end_epoch(&cluster, stake);
+    cluster.nodes[0].store.reader.set_accepted_losses(vec![101..=200]);
+    let (block, certificate) = cluster.blocks[99].clone();
+    let anchor = SyncReply::Head { header: Box::new(*block.get_header()), certificate };
+    let (mut holder_filter, mut filter) = (lose_heights(101..=200), lose_heights(1..=200));
+    cluster.filter = Box::new(move |peer, request, reply| match request {
+        SyncRequest::Anchor { .. } => Some(anchor.clone()),
+        _ if peer == 4 => holder_filter(peer, request, reply),
+        _ => filter(peer, request, reply),
+    });
+    cluster.run_for(20 * SECOND_US);
+    cluster.nodes[0].store.reader.read_header(50).is_ok()
+}
+
+#[test]
+fn blocks_of_an_ended_epoch_are_backfilled_below_an_accepted_loss_unless_the_verifiers_have_changed() {
+    assert_eq!([1, 2].map(is_backfilled_after_epoch_change), [true, false]);
+}
+
+#[test]
+fn retired_keys_cannot_anchor_a_forged_block_in_a_lost_range() {
+    let mut cluster = create_cluster_with_gap(300);
+    end_epoch(&cluster, 1);
     let parent = cluster.blocks[148].0.get_header();
     let forged = build_unexecuted_block(parent, parent.timestamp_us + 1, &[]);
     let [forged_anchor, honest_anchor] = [&forged, &*cluster.blocks[99].0].map(|block| SyncReply::Head {
