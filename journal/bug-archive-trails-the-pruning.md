@@ -12,3 +12,4 @@
 and is still reported, where snapshots are rarer than `retention`.
 
 **Test.** `block_is_archived_before_a_node_with_the_same_retention_may_prune_it` in `crates/storage/tests/storage/retention/last_copies.rs`.
+`expired_block_is_archived_although_the_oldest_snapshot_needs_it` is expected to fail.

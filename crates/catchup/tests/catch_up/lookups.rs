@@ -52,3 +52,13 @@ fn lookup_has_one_receipt_for_each_block_and_skips_duplicate_entries() {
     assert_eq!(answer.receipts.len(), cluster.blocks.len());
     assert_eq!((answer.absence.unwrap().ids, answer.unavailable), (vec![absent_id], Vec::new()));
 }
+
+/// Known issue: the memory grows with every entry meanwhile. See `journal/bug-unsealed-ids-fill-memory.md`.
+#[test]
+#[should_panic(expected = "the ledger still holds the id")]
+fn ids_past_their_window_are_released_while_nothing_is_sealed() {
+    let cluster = Cluster::new(200, 0);
+    let ledger = cluster.nodes[1].replica.ledger.read();
+    let position = ledger.as_ref().unwrap().find_id(cluster.get_first_operation(30).id);
+    assert!(position.is_none(), "the ledger still holds the id");
+}

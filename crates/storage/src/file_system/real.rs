@@ -134,3 +134,20 @@ impl File for RealFile {
         self.file.set_len(length)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A duplicated descriptor shares the lock, as that of a forked child does.
+    #[test]
+    fn dropped_lock_is_released_although_a_duplicated_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = LockedDirectory(fs::File::open(directory.path()).unwrap());
+        lock.0.try_lock().unwrap();
+        let _duplicate = lock.0.try_clone().unwrap();
+        assert!(RealFileSystem.lock_directory(directory.path()).unwrap().is_none());
+        drop(lock);
+        assert!(RealFileSystem.lock_directory(directory.path()).unwrap().is_some(), "the lock is still held");
+    }
+}

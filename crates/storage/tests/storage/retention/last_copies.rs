@@ -288,6 +288,21 @@ fn block_is_archived_before_a_node_with_the_same_retention_may_prune_it() {
     }
 }
 
+/// Known limit: a segment that the oldest snapshot needs is not archived, so `history_at_risk` names its heights.
+#[test]
+#[should_panic(expected = "the expired block is not archived")]
+fn expired_block_is_archived_although_the_oldest_snapshot_needs_it() {
+    let mut disk = create_pruning_disk(Some("/archive"));
+    disk.config.retention.as_mut().unwrap().max_age = Duration::from_micros(50 * BLOCK_INTERVAL_US);
+    let mut store = disk.open_store().unwrap();
+    write_snapshot(&store, 200).unwrap();
+    grow_log(&mut store, 201..=400).unwrap();
+    run_maintenance(&store, 3_000).unwrap();
+    let holdings = store.reader.read_holdings();
+    assert!(holdings.expired_height > 300 && holdings.archived_ranges[0].contains(&100), "{holdings:?}");
+    assert!(holdings.archived_ranges[0].contains(&300), "the expired block is not archived");
+}
+
 #[test]
 fn restored_node_backfills_what_its_archive_lacks() {
     let (mut disk, store) = create_archiving_store();
