@@ -194,6 +194,12 @@ impl CatchUp {
         self.requests.record_announcement(from, request, byte_count);
     }
 
+    /// Optional: it keeps the requests on a slow link from timing out. `has_progress` tells whether a part of a large
+    /// reply has arrived from a peer since the last call.
+    pub fn poll_reply_progress(&mut self, has_progress: impl Fn(NodeIndex) -> bool, now_us: u64) {
+        self.requests.poll_reply_progress(has_progress, now_us);
+    }
+
     /// Optional: it saves waiting for a timeout.
     pub fn handle_disconnection(&mut self, peer: NodeIndex, now_us: u64) {
         self.requests.set_time(now_us);

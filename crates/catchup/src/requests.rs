@@ -19,6 +19,8 @@ const MAX_RESEND_DELAY_US: u64 = 2_000_000;
 const PROMPT_REPLY_US: u64 = 250_000;
 /// This only frees the peer's slot, so it can be long enough for a slow link.
 const TIMEOUT_US: u64 = 10_000_000;
+/// Replaces it while the peer is sending a reply, so that a faulty one cannot trickle bytes for ever.
+const MAX_TIMEOUT_US: u64 = 60_000_000;
 /// How long a peer gets no request after a refusal, a disconnection or timeout, and an invalid reply. The second
 /// delays the recovery from a partition, in which every request times out.
 const REFUSAL_DELAY_US: u64 = 40_000;
@@ -120,6 +122,7 @@ impl Requests {
     /// No request ages while a slow link is busy. A hedge or a retransmission would queue behind the replies in
     /// transit, and a timeout would discard them.
     pub fn set_time(&mut self, now_us: u64) {
+        self.transfers.detect_pause(now_us);
         let is_busy = self.transfers.iter_senders(now_us, |_| true).next().is_some();
         if is_busy && self.transfers.is_link_slow(&self.committee, now_us) {
             let times_us = [&mut self.activity_us, &mut self.blocking_activity_us].into_iter();
@@ -132,6 +135,17 @@ impl Requests {
 
     pub fn record_announcement(&mut self, peer: NodeIndex, request: SyncRequest, byte_count: u32) {
         self.transfers.record_announcement(peer, request, byte_count, self.now_us);
+    }
+
+    pub fn poll_reply_progress(&mut self, has_progress: impl Fn(NodeIndex) -> bool, now_us: u64) {
+        self.set_time(now_us);
+        for peer in self.peers.iter().filter(|peer| has_progress(**peer)) {
+            self.transfers.record_progress(*peer, now_us);
+        }
+    }
+
+    fn is_sending(&self, peer: NodeIndex) -> bool {
+        self.transfers.has_progress(peer, self.now_us)
     }
 
     pub fn get_peers(&self) -> &[NodeIndex] {
@@ -154,17 +168,26 @@ impl Requests {
     }
 
     /// Returns the next in turn of the available `candidates` that has not been sent `request`.
+    ///
+    /// Faulty peers can earn consecutive turns with fast replies. So every second hedge follows the secret order, among
+    /// the peers whose last reply took at most half of the hedge delay.
     pub fn choose_peer(
         &self,
         candidates: impl IntoIterator<Item = NodeIndex>,
         request: SyncRequest,
         max_requests: usize,
     ) -> Option<NodeIndex> {
+        let is_secret_turn = self.send_times_us.keys().filter(|(_, sent)| *sent == request).count() % 2 == 1;
+        let prompt_turn_us = self.now_us + HEDGE_DELAY_US / 2 * self.peers.len() as u64;
+        let min_turn_us = if is_secret_turn { prompt_turn_us } else { 0 };
         (candidates.into_iter())
             .filter(|peer| self.is_available(*peer, max_requests))
             .filter(|peer| !self.send_times_us.contains_key(&(*peer, request)))
             .min_by_key(|peer| {
-                (self.turn_times_us[usize::from(*peer)], self.random_ranks[usize::from(*peer)])
+                (
+                    self.turn_times_us[usize::from(*peer)].max(min_turn_us),
+                    self.random_ranks[usize::from(*peer)],
+                )
             })
     }
 
@@ -233,9 +256,9 @@ impl Requests {
     }
 
     pub fn expire_requests(&mut self) {
-        while let Some(((peer, _), _)) =
-            self.send_times_us.iter().find(|(_, time_us)| **time_us + TIMEOUT_US <= self.now_us)
-        {
+        while let Some(((peer, _), _)) = self.send_times_us.iter().find(|((peer, _), time_us)| {
+            **time_us + if self.is_sending(*peer) { MAX_TIMEOUT_US } else { TIMEOUT_US } <= self.now_us
+        }) {
             self.suspend_peer(*peer, UNREACHABLE_DELAY_US);
         }
     }
@@ -245,7 +268,7 @@ impl Requests {
     /// source nor a silent candidate hides the other's loss.
     ///
     /// The oldest requests are those of a silent peer. So a request that satisfies `is_needed` has priority, and
-    /// retransmissions rotate among the peers.
+    /// retransmissions rotate among the peers. A peer that is sending a reply gets none, as its copy would delay the rest.
     pub fn resend_overdue_request(&mut self, is_needed: impl Fn(SyncRequest) -> bool) {
         if self.now_us - self.activity_us < RESEND_DELAY_US
             && self.now_us - self.blocking_activity_us < MAX_RESEND_DELAY_US
@@ -254,14 +277,16 @@ impl Requests {
         }
         let is_manifest = |request: &SyncRequest| matches!(request, SyncRequest::Manifest { .. });
         let is_overdue = |sent_us: u64| self.now_us - sent_us >= RESEND_DELAY_US;
-        let entry = self.send_times_us.iter().min_by_key(|&(&(peer, request), &sent_us)| {
+        let silent_requests = || self.send_times_us.iter().filter(|((peer, _), _)| !self.is_sending(*peer));
+        let entry = silent_requests().min_by_key(|&(&(peer, request), &sent_us)| {
             let peer_order = (self.resend_times_us[usize::from(peer)], self.random_ranks[usize::from(peer)]);
             (is_manifest(&request), !is_needed(request), !is_overdue(sent_us), peer_order, sent_us)
         });
         let Some((&(_, selected), _)) = entry.filter(|(_, sent_us)| is_overdue(**sent_us)) else { return };
+        let silent_requests = Vec::from_iter(silent_requests().map(|(key, _)| *key));
         (self.activity_us, self.resent) = (self.now_us, Some((selected, self.now_us)));
         self.blocking_activity_us = self.now_us;
-        for &(to, request) in self.send_times_us.keys() {
+        for (to, request) in silent_requests {
             if request == selected {
                 self.resend_times_us[usize::from(to)] = self.now_us;
             }
@@ -372,12 +397,15 @@ mod tests {
         assert_eq!(list_hedge_order(requests), list_hedge_order(create_requests()));
     }
 
-    /// An open bug: each of them can then cost a hedge delay. See `journal/bug-liars-time-catch-up-replies.md`.
+    /// Each of them could then cost a hedge delay.
     #[test]
-    #[should_panic = "consecutive turns"]
     fn fastest_peers_get_no_consecutive_turns_within_a_download() {
         let peers = list_hedge_order(create_requests_with_fast_minority());
         assert!(peers[..10].iter().any(|peer| *peer >= 10), "consecutive turns: {peers:?}");
+        let secret_order = list_hedge_order(create_requests());
+        for count in 1..=10 {
+            assert!(peers[..2 * count].contains(&secret_order[count - 1]), "{peers:?} {secret_order:?}");
+        }
     }
 
     #[test]
@@ -406,6 +434,41 @@ mod tests {
         requests.record_disconnection(30);
         requests.set_time(4_000_000);
         assert!(requests.iter_requests().all(|(_, age_us)| age_us == 1_000_000));
+    }
+
+    /// Parts of replies arrive from `sending_count` peers until `last_second`. Returns when the requests to them have
+    /// expired, in seconds, and the number of retransmissions until then.
+    fn run_slow_replies(sending_count: NodeIndex, is_announced: bool, last_second: u64) -> (u64, usize) {
+        let (mut requests, request) = (create_requests(), SyncRequest::Chunk { height: 9, index: 0 });
+        for peer in 0..sending_count {
+            requests.send_request(peer, request);
+            if is_announced {
+                requests.record_announcement(peer, request, 1_000_000);
+            }
+        }
+        requests.take_outputs();
+        let have_expired = |second: &u64| {
+            requests.poll_reply_progress(|_| *second <= last_second, second * 1_000_000);
+            if *second == 5 {
+                requests.record_disconnection(30);
+            }
+            requests.expire_requests();
+            requests.resend_overdue_request(|_| true);
+            requests.iter_requests().next().is_none()
+        };
+        ((1..200).find(have_expired).unwrap(), requests.take_outputs().len())
+    }
+
+    #[test]
+    fn request_is_not_repeated_and_does_not_time_out_while_its_peer_is_sending() {
+        assert_eq!(run_slow_replies(1, false, 30), (32, 0));
+        assert_eq!(run_slow_replies(1, true, 30), (32, 0));
+        assert_eq!(run_slow_replies(1, false, u64::MAX), (60, 0));
+    }
+
+    #[test]
+    fn no_request_ages_while_announced_replies_of_a_blocking_set_keep_arriving() {
+        assert_eq!(run_slow_replies(11, true, 30).0, 41);
     }
 
     #[test]

@@ -76,6 +76,15 @@ impl FrameDecoder {
 
     /// Cancel safe: a partial frame stays in `self`.
     pub async fn read_frame(&mut self, reader: &mut (impl AsyncRead + Unpin)) -> Result<Frame, ReadError> {
+        self.read_frame_in_parts(reader, || {}).await
+    }
+
+    /// Like `read_frame`. It calls `handle_part` after each read that leaves the payload incomplete.
+    pub async fn read_frame_in_parts(
+        &mut self,
+        reader: &mut (impl AsyncRead + Unpin),
+        handle_part: impl Fn(),
+    ) -> Result<Frame, ReadError> {
         // Buffered frames need no socket call, so without this a busy sender would never yield the thread.
         tokio::task::coop::consume_budget().await;
         let (kind, length) = self.read_header(reader).await?;
@@ -84,6 +93,9 @@ impl FrameDecoder {
             let missing_bytes = length - self.payload.len();
             if reader.read_buf(&mut (&mut self.payload).limit(missing_bytes)).await? == 0 {
                 return Err(ReadError::Closed);
+            }
+            if self.payload.len() < length {
+                handle_part();
             }
         }
         self.header_length = 0;

@@ -119,6 +119,16 @@ async fn start_nodes(cluster: &TestCluster, dissemination: DisseminationConfig) 
 }
 
 #[tokio::test]
+async fn parts_of_a_large_frame_are_reported_once_for_its_peer_and_lane() {
+    let nodes = start_nodes(&create_cluster(2), DisseminationConfig::default()).await;
+    assert!(nodes[0].network.send(1, Lane::Sync, vec![7; 1 << 20].into()));
+    nodes[1].take_frames(1).await;
+    let links = [(0, Lane::Bulk), (2, Lane::Sync), (0, Lane::Sync), (0, Lane::Sync)];
+    let flags = links.map(|(peer, lane)| nodes[1].network.take_frame_progress(peer, lane));
+    assert_eq!(flags, [false, false, true, false]);
+}
+
+#[tokio::test]
 async fn links_between_verifiers_open_on_demand_and_keep_order() {
     let nodes = start_nodes(&create_cluster(2), DisseminationConfig::default()).await;
     for lane in Lane::ALL {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use attestlog_catchup::{CatchUp, Output, SyncMessage, describe_ranges_at_risk};
 use attestlog_consensus::Input;
 use attestlog_driver::{CatchUpEvent, PeerFrame};
-use attestlog_network::PeerNetwork;
+use attestlog_network::{Lane, PeerNetwork};
 use attestlog_types::health::ProblemKind;
 use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
@@ -43,6 +43,8 @@ impl CatchUpThread {
     fn run(mut self, shared: &Shared) -> anyhow::Result<()> {
         let (mut outputs, mut last_log_us) = (Vec::new(), 0);
         loop {
+            let has_progress = |peer| self.network.take_frame_progress(peer, Lane::Sync);
+            self.catch_up.poll_reply_progress(has_progress, shared.get_monotonic_us());
             let next_step_us = self.catch_up.run_step(shared.get_monotonic_us(), &mut outputs);
             // Before the outputs, which can make the node ready.
             self.publish_history(shared);

@@ -22,6 +22,10 @@ const MIN_TIMEOUT_LIMIT_US: u64 = 10_000_000;
 const MAX_AGE_US: u64 = 60_000_000;
 /// A late transfer marks the link as slow for twice its duration, and at most for this long.
 const MAX_SLOW_US: u64 = 10_000_000;
+/// A sender closes a connection whose data is not acknowledged for this long, and what it had queued is lost.
+const CONNECTION_TIMEOUT_US: u64 = 3_000_000;
+/// A peer counts as sending for this long after a part of a reply. Below `CONNECTION_TIMEOUT_US`.
+const PROGRESS_TIMEOUT_US: u64 = 2_000_000;
 const MAX_TRANSFERS_PER_PEER: usize = 8;
 
 #[derive(Debug)]
@@ -41,6 +45,8 @@ struct Source<K> {
     early_reply: Option<K>,
     /// When the last transfer completed, if it was late.
     late_us: Option<u64>,
+    /// Until then, the peer counts as sending.
+    progress_end_us: u64,
 }
 
 /// `K` identifies a reply.
@@ -50,6 +56,10 @@ pub struct Transfers<K> {
     /// Until then, `Source::late_us` counts.
     slow_end_us: u64,
     last_transit_us: u64,
+    /// The time of the last call of `detect_pause`.
+    now_us: u64,
+    /// An announcement before this time has waited in its socket during a pause.
+    pause_end_us: u64,
 }
 
 impl<K> Source<K> {
@@ -60,13 +70,14 @@ impl<K> Source<K> {
 
 impl<K> Default for Transfers<K> {
     fn default() -> Self {
-        Self { sources: BTreeMap::new(), slow_end_us: 0, last_transit_us: 0 }
+        Self { sources: BTreeMap::new(), slow_end_us: 0, last_transit_us: 0, now_us: 0, pause_end_us: 0 }
     }
 }
 
 impl<K: PartialEq> Transfers<K> {
     fn get_source(&mut self, peer: NodeIndex) -> &mut Source<K> {
-        self.sources.entry(peer).or_insert(Source { transfers: Vec::new(), early_reply: None, late_us: None })
+        let source = Source { transfers: Vec::new(), early_reply: None, late_us: None, progress_end_us: 0 };
+        self.sources.entry(peer).or_insert(source)
     }
 
     /// What was in transit from `peer` is lost with its connection.
@@ -75,15 +86,41 @@ impl<K: PartialEq> Transfers<K> {
     }
 
     /// Call it when any connection has closed. An outage of this node's link also loses the replies of the peers whose
-    /// idle Control connections survive it.
+    /// idle Control connections survive it. The peers that are still sending show that there was none for them.
     pub fn forget_all_peers(&mut self) {
-        *self = Self::default();
+        self.sources.retain(|_, source| self.now_us < source.progress_end_us);
+        if self.sources.is_empty() {
+            (self.slow_end_us, self.last_transit_us) = (0, 0);
+        }
+    }
+
+    /// Call it in every step. A paused process stops reading, so its senders close their lanes without a notice too.
+    pub fn detect_pause(&mut self, now_us: u64) {
+        let previous_us = std::mem::replace(&mut self.now_us, now_us);
+        if previous_us > 0 && now_us > previous_us + CONNECTION_TIMEOUT_US {
+            self.forget_all_peers();
+            self.pause_end_us = now_us + PROMPT_TRANSIT_US;
+        }
+    }
+
+    /// A part of a reply has arrived from `peer`, so its transfers are not lost yet.
+    pub fn record_progress(&mut self, peer: NodeIndex, now_us: u64) {
+        let (source, end_us) = (self.get_source(peer), now_us + PROGRESS_TIMEOUT_US);
+        source.progress_end_us = end_us;
+        for transfer in source.transfers.iter_mut().filter(|it| now_us < it.deadline_us) {
+            transfer.deadline_us = transfer.deadline_us.max(end_us).min(transfer.start_us + MAX_AGE_US);
+        }
+    }
+
+    pub fn has_progress(&self, peer: NodeIndex, now_us: u64) -> bool {
+        self.sources.get(&peer).is_some_and(|source| now_us < source.progress_end_us)
     }
 
     pub fn record_announcement(&mut self, peer: NodeIndex, key: K, byte_count: u32, now_us: u64) {
         let limit_us = (2 * self.last_transit_us).clamp(MIN_TIMEOUT_LIMIT_US, MAX_AGE_US);
+        let is_current = now_us >= self.pause_end_us;
         let source = self.get_source(peer);
-        if source.early_reply.take().is_none_or(|reply| reply != key) {
+        if source.early_reply.take().is_none_or(|reply| reply != key) && is_current {
             let max_transit_us = get_max_transit_us(byte_count as usize);
             let deadline_us = now_us + limit_us.min(MAX_SHARING_COUNT * max_transit_us);
             source.transfers.push(Transfer { key, start_us: now_us, max_transit_us, deadline_us });
@@ -158,6 +195,20 @@ mod tests {
         assert!(!exchange(4, 9_600_000, 1_000));
         assert!(exchange(3, 9_700_000, 500_000));
         assert!(!transfers.is_link_slow(&committee, 11_200_000));
+    }
+
+    #[test]
+    fn pause_that_closes_connections_ends_the_wait_for_announced_replies() {
+        for (pause_us, is_lost) in [(2_000_000, false), (6_000_000, true)] {
+            let (mut transfers, end_us) = (Transfers::default(), 1 + pause_us);
+            transfers.detect_pause(1);
+            transfers.record_announcement(0, 7, 1_000_000, 1);
+            transfers.detect_pause(end_us);
+            transfers.record_announcement(1, 7, 1_000_000, end_us + 1_000);
+            transfers.record_announcement(2, 7, 1_000_000, end_us + 500_000);
+            let senders = Vec::from_iter(transfers.iter_senders(end_us + 500_000, |_| true));
+            assert_eq!(senders, if is_lost { vec![2] } else { vec![0, 1, 2] });
+        }
     }
 
     #[test]

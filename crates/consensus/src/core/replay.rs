@@ -183,6 +183,7 @@ impl Replay {
         protocol: &mut ProtocolState,
         urgency: &Urgency,
     ) -> Result<(), StateSyncNeeded> {
+        context.transfers.detect_pause(context.clock.get_now_us());
         if protocol.state_sync.is_some()
             || protocol.get_certified_height() <= protocol.tree.get_final_height()
         {

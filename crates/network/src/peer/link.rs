@@ -31,6 +31,8 @@ const HANDSHAKE_COST: Duration = Duration::from_millis(1);
 pub(super) struct Link {
     pub queue: FrameQueue,
     pub is_connected: AtomicBool,
+    /// See `PeerNetwork::take_frame_progress`.
+    pub has_frame_progress: AtomicBool,
     /// The newest accepted connection that the link's task has not adopted yet, and the key that this node presented.
     offered_stream: Mutex<Option<Box<(SecureStream, PublicKey)>>>,
     stream_offered: Notify,
@@ -41,6 +43,7 @@ impl Link {
         Self {
             queue: FrameQueue::new(lane.get_max_frame_bytes(), lane.get_max_queued_bytes()),
             is_connected: AtomicBool::new(false),
+            has_frame_progress: AtomicBool::new(false),
             offered_stream: Mutex::new(None),
             stream_offered: Notify::new(),
         }

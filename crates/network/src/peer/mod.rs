@@ -13,6 +13,7 @@ mod route;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use attestlog_types::{NodeIndex, PublicKey, Roster, SigningKey};
 use bytes::Bytes;
@@ -199,6 +200,11 @@ impl PeerNetwork {
     /// Returns the bytes that wait to be written to `peer`, for callers that pace themselves.
     pub fn get_queued_bytes(&self, peer: NodeIndex, lane: Lane) -> usize {
         self.mesh.get_link(peer, lane).map_or(0, |link| link.queue.get_queued_bytes())
+    }
+
+    /// Returns whether a part of a large frame has arrived from `peer` since the last call.
+    pub fn take_frame_progress(&self, peer: NodeIndex, lane: Lane) -> bool {
+        self.mesh.get_link(peer, lane).is_some_and(|link| link.has_frame_progress.swap(false, Relaxed))
     }
 
     /// Changes the address that later dials to `peer` use. Open connections stay.

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -58,9 +59,11 @@ async fn read_frames(
 ) -> ReadError {
     let mut decoder = FrameDecoder::new(0);
     let (counters, mut busy_duration) = (mesh.get_counters(lane), Duration::ZERO);
+    let link = mesh.get_link(peer, lane);
+    let record_progress = || link.iter().for_each(|link| link.has_frame_progress.store(true, Relaxed));
     loop {
         decoder.set_limit(compute_max_received_bytes(&mesh.membership.borrow().roster.nodes, peer, lane));
-        let frame = match decoder.read_frame(&mut read_half).await {
+        let frame = match decoder.read_frame_in_parts(&mut read_half, record_progress).await {
             Ok(frame) => frame,
             Err(error) => return error,
         };
