@@ -1,7 +1,7 @@
 """A rolling upgrade must not fill the logs of the nodes that still run 0.2.0 with warnings.
 
-Trigger: verifier-0 restarts with the new binary, whose messages that release cannot decode. With `--control` it restarts
-with 0.2.0.
+Trigger: verifier-0 restarts with the new binary, whose messages that release cannot decode. With `--control` it
+restarts with 0.2.0.
 """
 
 from case_support import BINARY, IS_CONTROL, find_binary, poll_until, run_case
