@@ -15,9 +15,8 @@ In one real run at 4 Mbit/s the log resumed after 18 s, and before the fix not w
 
 **A regression**, found by the independent test of this fix: after a cut-off of 4 s during a replay, payments waited for up to 57 s. The senders had closed their lanes and lost the announced replies, while their idle
 Control connections survived. Any closed connection now cancels every announcement, and the sequencers' connections close in such an outage. A cut between verifiers alone can still cost 10 s, which a scenario in `crates/consensus/tests/scenarios/catch_up.rs` shows as an expected failure.
-The exact signal would be the bytes of a partial frame, which the network does not report.
+The exact signal would be the bytes of a partial frame, which only a state sync and the backfill use.
 
-**What remains.** Of five real state syncs at 4 Mbit/s, three let the log resume after 14 to 25 s, and two did not within 50 s. In the one whose log was read, the state had one source,
-and the download of the id window restarted every 15 s. Probably the timeouts applied because less than a third of the stake was sending. No test shows it.
+**Later faults:** [a state sync on a slow link restarted](bug-slow-state-sync-restarts.md), and [a paused verifier waited for lost replies](bug-pause-loses-announced-replies.md).
 
 **Tests.** `any_disconnection_ends_the_wait_for_announced_replies`, the case `stress/lost_announced_reply_blocks_replay`, `needed_verifier_on_a_slow_link_fetches_few_blocks_twice`, `needed_verifier_on_a_slow_link_completes_a_state_sync`, and the unit tests in `crates/types/src/transfers.rs`.
