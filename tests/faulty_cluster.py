@@ -62,7 +62,7 @@ class FaultyCluster(LocalCluster):
         wait_until(lambda: all(map(has_loaded, names)), f"{names} have loaded {text}")
 
     def get_height(self):
-        return self.fetch_status("gateway")["height"]
+        return self.wait_for_head()["height"]
 
     def list_reports(self, names, kind="divergence"):
         reports = (report for name in names for report in self.fetch_json("/v1/reports", server=name)["reports"])

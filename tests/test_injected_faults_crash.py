@@ -7,7 +7,7 @@ import time
 import pytest
 from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, STAKES, FaultyCluster, check_gap
 
-from harness.cluster import wait_until
+from harness.cluster import GATEWAY, wait_until
 
 STAGES = ["proposal", "lock_certificate", "finality_certificate"]
 # One verifier; the most that are not a blocking set; a blocking set; a quorum.
@@ -24,11 +24,25 @@ def list_signatures(cluster, kind, height):
 
 
 def crash_sequencer(cluster, height, stage, recipient_count):
-    """Returns the sequencer that died, or None if no sequencer built `height` in the middle of its term."""
+    """Returns the sequencers that built `height` in the middle of a term and died.
+
+    There are two if the successor replaces the previous block too.
+    """
     crash_point = {"height": height, "stage": stage, "recipient_count": recipient_count}
     cluster.set_faults(cluster.stakes, crash_point=crash_point)
     wait_until(lambda: cluster.get_height() >= height + 10, f"the log passes height {height}", timeout=600)
-    return next(iter(set(SEQUENCERS) - set(cluster.list_running_nodes())), None)
+    # A sequencer exits some time after its crash point, and finalizes no block meanwhile.
+    cluster.set_faults(SEQUENCERS)
+    later_height = cluster.get_height() + 10
+
+    def list_lagging_sequencers():
+        return {name for name in SEQUENCERS if cluster.get_status(name).get("height", 0) < later_height}
+
+    wait_until(
+        lambda: list_lagging_sequencers().isdisjoint(cluster.list_running_nodes()),
+        f"every sequencer has exited or reached height {later_height}",
+    )
+    return sorted(set(SEQUENCERS) - set(cluster.list_running_nodes()))
 
 
 def check_signed_block(cluster, height, sequencer, recipient_count):
@@ -52,13 +66,13 @@ def test_signed_block_survives_sequencer_crash(faulty_cluster, stage):
     stop_trickle = cluster.start_trickle()
     attester_counts = []
     for recipient_count in RECIPIENT_COUNTS:
-        sequencer = None
-        while not sequencer:
+        sequencers = []
+        while not sequencers:
             height = cluster.get_height() + HEIGHT_MARGIN
-            sequencer = crash_sequencer(cluster, height, stage, recipient_count)
-        attester_counts.append(len(check_signed_block(cluster, height, sequencer, recipient_count)))
-        cluster.set_faults([sequencer])
-        cluster.run_command("cluster", "start", sequencer)
+            sequencers = crash_sequencer(cluster, height, stage, recipient_count)
+        attester_counts += [len(check_signed_block(cluster, height, name, recipient_count)) for name in sequencers]
+        for name in sequencers:
+            cluster.run_command("cluster", "start", name)
     assert max(attester_counts) >= 3, "no case had a blocking set of attestations"
     check_gap("longest latency", stop_trickle())
     cluster.check_recovery()
@@ -73,7 +87,11 @@ def crash_only_sequencer(cluster: FaultyCluster, sequencer: str, recipient_count
     def has_died() -> bool:
         return sequencer not in cluster.list_running_nodes()
 
-    wait_until(lambda: has_died() or cluster.get_height() >= height + 10, f"the log reaches height {height}")
+    # Without a sequencer, the gateway's status has no height.
+    wait_until(
+        lambda: has_died() or cluster.get_status(GATEWAY).get("height", 0) >= height + 10,
+        f"the log reaches height {height}",
+    )
     return height if has_died() else None
 
 
@@ -111,8 +129,10 @@ def test_signed_block_survives_at_given_height_with_31_verifiers(faulty_cluster)
         print(f"{remaining_count} blocks remained; longest gap {report['longest_gap_ms']} ms", flush=True)
         assert report["unresolved_count"] == 0
     stop_trickle = cluster.start_trickle()
-    sequencer = crash_sequencer(cluster, height, "proposal", recipient_count)
-    assert sequencer, f"height {height} followed a failed view, so the crash point did not apply"
-    assert len(check_signed_block(cluster, height, sequencer, recipient_count)) == recipient_count
+    sequencers = crash_sequencer(cluster, height, "proposal", recipient_count)
+    assert sequencers, f"height {height} followed a failed view, so the crash point did not apply"
+    assert all(
+        len(check_signed_block(cluster, height, name, recipient_count)) == recipient_count for name in sequencers
+    )
     check_gap("longest latency", stop_trickle())
     cluster.check_recovery()

@@ -46,7 +46,14 @@ def test_interrupted_import_pays_each_row_once_and_in_order(start_local_cluster)
     assert "run the same command again" in cluster.run_failing_command("import", "transfers", path, "--timeout=2s")
     cluster.run_command("cluster", "up")
     probe_id = generate_id(1)
-    wait_until(lambda: cluster.run_json("lookup", probe_id)["status"] == "expired", "the earlier ids have expired")
+
+    def has_probe_expired():
+        result = cluster.try_command("lookup", probe_id, "--json")
+        # Overloaded verifiers refuse a lookup, or miss its timeout.
+        assert result.returncode == 0 or "too few verifiers" in result.stderr, result.stderr
+        return result.returncode == 0 and json.loads(result.stdout)["status"] == "expired"
+
+    wait_until(has_probe_expired, "the earlier ids have expired")
     journal.unlink()
 
     assert cluster.run_json("import", "transfers", path)["statuses"] == {"committed": row_count}

@@ -1,6 +1,7 @@
 """The status page of a real cluster in headless Chromium."""
 
 import re
+import time
 
 import pytest
 from environment import require_program
@@ -11,6 +12,7 @@ from playwright.sync_api import expect, sync_playwright
 from harness.cluster import GATEWAY, wait_until
 
 expect.set_options(timeout=30_000)
+SURVEY_TIMEOUT_SECONDS, MAX_SURVEY_AGE_SECONDS = 1, 0.5
 
 
 @pytest.fixture(scope="module")
@@ -203,7 +205,20 @@ def test_end_of_a_stall_puts_no_history_at_risk(tmp_path, page):
         assert not [text for text in page.evaluate("[...texts]") if "heights" in text]
 
 
+def fetch_timely_survey(cluster, server):
+    """Returns None if the survey reached its timeout. A node that was not scheduled is then rightly `unreachable`."""
+    start = time.monotonic()
+    survey = cluster.fetch_json("/v1/nodes", server=server)
+    if time.monotonic() - start < SURVEY_TIMEOUT_SECONDS:
+        return survey
+    time.sleep(MAX_SURVEY_AGE_SECONDS)
+
+
 def test_reload_on_a_healthy_cluster_never_shows_a_failed_node(cluster, page):
+    def relay_survey(route):
+        route.fulfill(json=wait_until(lambda: fetch_timely_survey(cluster, "verifier-3"), "a survey is in time"))
+
+    page.route("**/v1/nodes*", relay_survey)
     open_healthy_page(cluster, page, "verifier-3")
     page.add_init_script(
         """window.states = new Set();

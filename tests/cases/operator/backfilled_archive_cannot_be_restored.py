@@ -6,7 +6,6 @@ disk.
 """
 
 import json
-import time
 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import start_cluster
@@ -22,6 +21,16 @@ def find_faults():
         def get_archived_height():
             return max((int(path.name.split("-")[1]) for path in archive.glob("segments/*.segment")), default=0)
 
+        def get_settled_height():
+            """Returns the archive's last height, or None while it has a hole or the node is still archiving a file."""
+            paths = list(archive.glob("segments/*.segment"))
+            # The node removes its own file after it has written the archive's manifest.
+            if any((cluster.path / "data" / OBSERVER / "segments" / path.name).exists() for path in paths):
+                return None
+            last_heights = {int(path.name.split("-")[1]) for path in paths}
+            if all(int(path.name.split("-")[0]) - 1 in {0, *last_heights} for path in paths):
+                return max(last_heights)
+
         backup_height = cluster.run_json_command("backup", OBSERVER, "--output=backup")["height"]
         cluster.run_command("bench", "--rate=500", "--duration=14s")
         cluster.stop_nodes([OBSERVER])
@@ -30,9 +39,8 @@ def find_faults():
             cluster.wipe_nodes([OBSERVER])
         cluster.start_nodes([OBSERVER])
         wait_until(lambda: cluster.submit_transfer() and get_archived_height() > backup_height + 100, 60, "archiving")
-        time.sleep(1)
+        archived_height, faults = wait_until(get_settled_height, 60, "the backfill is archived"), []
         cluster.run_command("cluster", "down")
-        archived_height, faults = get_archived_height(), []
 
         audit = cluster.run_command("audit", f"--archive={archive}", "--json", check=False)
         audited_height = json.loads(audit.stdout or "{}").get("height", 0)
