@@ -3,6 +3,7 @@
 import os
 import re
 import time
+from contextlib import ExitStack
 
 import pytest
 from faulty_cluster import IS_FULL_SCALE, SEQUENCERS, STAKES, FaultyCluster, check_gap
@@ -106,7 +107,12 @@ def test_signed_block_survives_slow_handovers_with_31_verifiers(faulty_cluster: 
             height = crash_only_sequencer(cluster, sequencer, signer_count)
         time.sleep(handover_seconds)
         cluster.set_faults([successor])
-        cluster.run_command("cluster", "start", successor)
+        # The promise needs a signer's report, which the successor awaits for only 20 ms beyond a quorum of 21.
+        with ExitStack() as stack:
+            for name in cluster.list_names("verifier")[20 + signer_count :]:
+                stack.enter_context(cluster.pause_process(name))
+            cluster.run_command("cluster", "start", successor)
+            cluster.read_block(height, successor)
         final_hashes = {cluster.read_block(height, name)["hash"] for name in cluster.list_running_nodes()}
         view, block_hash, _ = max(row for row in list_signatures(cluster, "Proposal", height) if row[2] == sequencer)
         attestations = [row for row in list_signatures(cluster, "Attest", height) if row[:2] == (view, block_hash)]

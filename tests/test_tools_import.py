@@ -6,6 +6,7 @@ import signal
 import subprocess
 import uuid
 
+from local_cluster import is_process_stopped
 from test_tools_export import ACCOUNTS, TRANSFERS
 
 from harness.cluster import wait_until
@@ -76,6 +77,9 @@ def test_rows_get_new_ids_only_after_proven_expiry(start_local_cluster):
     process = cluster.start_command("import", "transfers", path, "--timeout=5s", "--json", stdout=subprocess.PIPE)
     wait_until(lambda: journal.exists() and journal.read_text().count("\n") > 2, "the first envelope is committed")
     process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: is_process_stopped(process.pid), "the import has stopped")
+    # An envelope in a signed block would be committed after the outage, and no id would expire.
+    cluster.read_block(cluster.wait_for_head()["height"] + 3)
     cluster.kill_nodes("sequencer-0", "sequencer-1")
     process.send_signal(signal.SIGCONT)
     assert json.loads(process.communicate()[0])["statuses"].keys() == {"committed", "pending", "not_sent"}
