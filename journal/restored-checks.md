@@ -19,3 +19,22 @@
 | W7 | Searches with a flooding client | **It hid a fault.** With the flood, the search across sites reaches 7.2 s, and 4 of 6 seeds exceed 5 s. That is open, and expected to fail. The other four searches were not repeated. |
 | K82 | `test_flooding_members_*` | Two causes, at load averages over 300. The helper read a head that a slow gateway's status omits, and now waits for it. And a flood of empty frames is throttled only above 5% of a core, which that machine evidently did not give it. That remains. |
 | K69 | Unresolved transfers after a divergence | **Cause not found.** 12 runs passed at load averages of 270 to 390, and one whose fault outlasted the generator's deadline. |
+
+## The controls as a set
+
+At fa96976b, `ATTESTLOG_CONTROL=1 python -m pytest tests/cases -n 6 --maxschedchunk 1` took 16 minutes at load averages of 100 to 280. Of 304 cases,
+267 passed, and 36 were skipped because they need idle cores. `core/state_sync_hides_fork` failed by a fault of the nodes: the proof that tells a returning
+node of its replaced log exceeded the Control lane's frame limit if the new log had been busy at that height.
+
+## Assumptions of speed
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `test_signed_block_survives_sequencer_crash` | By the code, a second sequencer can reach the same crash point, or one can exit after the log has passed it. The next attempt then took that one for its own. Not reproduced. | Each attempt waits until every sequencer has exited or follows the log, and checks all that died. |
+| `test_signed_block_survives_slow_handovers_with_31_verifiers` | The block of a single signer was replaced once in 4 runs at a load average of 300. The successor waits 20 ms beyond a quorum for a report, and 200 ms for its block. The logs do not tell which passed. | Ten other verifiers are paused, so the quorum needs the signer's report. The wait for a late report has only scenario and simulator tests, and the 200 ms remain. |
+| `test_interrupted_import_...` | Overloaded verifiers can refuse the lookup that waits for the ids to expire. Its other failure was the [missing advice](bug-import-error-lacks-advice.md). | That wait continues after "too few verifiers". |
+| `test_rows_get_new_ids_only_after_proven_expiry` | The sequencers died after the pending envelope's block was signed, so no id expired. | That block becomes final first. |
+| `operator/backfilled_archive_cannot_be_restored` | It allowed 1 s for the backfill, and could stop the node between a segment and the manifest. | It waits for an archive without a hole whose files the node has removed. It still fails on 0.2.0. |
+| The page's first reload | A node that misses a survey's timeout of 1 s is rightly `unreachable`. | The page gets the server's first survey that ends within the timeout, whatever it says. |
+| The idle verifiers of `test_read_isolation.py` | None found. They use 0.03 to 0.04 cores at a load average of 300, and the limit is 0.1. | None |
+| `test_followers_continue_if_only_empty_blocks_are_pruned`, K69 | None found. Each passed 6 runs at load averages of 150 to 330. | None |
