@@ -2,13 +2,16 @@
 //!
 //! No header shows it, and the verifier would pass it on once it has caught up. But a quorum signed it, and in one log
 //! some of those signers reply to the restart handshake with about its view and height, or more.
+//! A node that kept running out of reach can hold such a certificate in memory, and asks for the same replies.
 
 use std::collections::BTreeSet;
 
+use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{Certificates, Core, read_stored_certificates};
 use attestlog_types::record::RecoveredState;
-use attestlog_types::{Certificate, Committee, FinalityProof, NodeIndex, get_view_epoch};
+use attestlog_types::{Certificate, Committee, Domain, FinalityProof, NodeIndex, get_view_epoch};
 
+const NONCE_DOMAIN: Domain = Domain::new("attestlog/1/lock-check-nonce");
 /// A verifier that is not this far behind may hold blocks that a recovered cluster should keep.
 const MIN_LAG_US: u64 = 1_000_000;
 
@@ -46,6 +49,7 @@ impl Progress {
 
 pub(super) struct StoredLockCheck {
     stored: Progress,
+    epoch: u64,
     final_timestamp_us: u64,
     /// The verifiers that have replied, and have later blocks.
     later_verifiers: BTreeSet<NodeIndex>,
@@ -61,9 +65,27 @@ impl StoredLockCheck {
         Self::with_progress(stored, recovered.final_header.timestamp_us)
     }
 
+    /// For the lock of a running node. Only its height counts, because liars can keep a live peer some views behind.
+    pub fn from_lock(lock: Rank, final_timestamp_us: u64) -> Self {
+        let check = Self::with_progress(Progress { view: 0, height: lock.height }, final_timestamp_us);
+        Self { epoch: get_view_epoch(lock.view), ..check }
+    }
+
+    /// Returns a nonce for handshake requests, which no request had before this node held the lock.
+    pub fn create_nonce(&self) -> [u8; 32] {
+        NONCE_DOMAIN.hash_value(&(self.epoch, self.stored.height)).0
+    }
+
     fn with_progress(stored: Progress, final_timestamp_us: u64) -> Self {
         let (later_verifiers, replied) = Default::default();
-        Self { stored, final_timestamp_us, later_verifiers, replied, is_suspected: false }
+        Self {
+            stored,
+            epoch: get_view_epoch(stored.view),
+            final_timestamp_us,
+            later_verifiers,
+            replied,
+            is_suspected: false,
+        }
     }
 
     /// Takes a peer's announced head, which needs no verification: a false one delays blocks only until a handshake reply.
@@ -110,7 +132,7 @@ impl StoredLockCheck {
         let stake: u64 = self.later_verifiers.iter().map(|it| committee.get_stake(*it)).sum();
         // No quorum can have resumed the log without a blocking stake.
         !self.replied.is_near(self.stored)
-            && get_view_epoch(self.stored.view) == committee.epoch
+            && self.epoch == committee.epoch
             && !committee.is_blocking(own_stake)
             && committee.is_quorum(stake + own_stake)
     }
@@ -156,6 +178,17 @@ mod tests {
     fn stored_lock_far_above_the_heights_of_a_quorum_is_replaced_whatever_their_views() {
         assert!(is_lock_exposed([(93, 377); 3]) && is_lock_exposed([(200, 377); 3]));
         assert!(!is_lock_exposed([(94, 377), (20, 1_690), (20, 377)]));
+    }
+
+    #[test]
+    fn lock_of_a_running_node_is_replaced_only_by_its_height_and_only_in_its_epoch() {
+        let committee = TestCluster::new(&[3, 3, 3, 2, 1], 1, 1).committee;
+        let is_replaced = |view, height| {
+            let mut check = StoredLockCheck::from_lock(Rank { view, height: 1_700 }, 5);
+            let progress = Progress { view: 20, height };
+            (0..3).any(|peer| check.record_progress(&committee, 4, (peer, 2 * MIN_LAG_US), progress))
+        };
+        assert!(is_replaced(95, 377) && !is_replaced(95, 1_690) && !is_replaced(u64::MAX, 377));
     }
 
     /// Known issue: the replies are the same as when that lock is of this log, and only its signers have not replied.

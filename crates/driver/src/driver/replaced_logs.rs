@@ -14,11 +14,12 @@ use attestlog_replica::Replica;
 use attestlog_types::holdings::StatedLog;
 use attestlog_types::{Committee, FinalityProof, NodeIndex, Role};
 
-use super::Driver;
+use super::{Driver, StoredLockCheck};
 use crate::{Host, PeerFrame};
 
 /// A comparison may read the disk. A peer announces its head twice for each connection, and a sequencer once it has caught up.
 const MAX_COMPARISONS_PER_SECOND: u32 = 16;
+const LOCK_REQUEST_INTERVAL_US: u64 = 1_000_000;
 
 /// What is known about a peer's log.
 #[derive(Default)]
@@ -145,8 +146,9 @@ impl Driver {
                 let head = self.peer_logs.get(from).and_then(|it| it.announced_head.as_ref());
                 let (committee, node) = (&self.membership.committee, self.replica.node);
                 let peer = (*from, head.map_or(0, |it| it.header.timestamp_us));
-                let is_replaced =
-                    self.stored_lock_check.record_reply(committee, node, peer, &reply.certificates);
+                let live_check = self.live_lock_check.as_mut().filter(|it| it.create_nonce() == reply.nonce);
+                let is_replaced = (live_check.into_iter().chain([&mut self.stored_lock_check]))
+                    .any(|check| check.record_reply(committee, node, peer, &reply.certificates));
                 Some(if is_replaced {
                     Input::ForkDetected { height: self.get_status().final_height }
                 } else {
@@ -205,6 +207,7 @@ impl Driver {
             let height = header.height.min(head.header.height);
             return self.is_certified(proof).then_some(Input::ForkDetected { height });
         }
+        self.begin_live_lock_check(proof);
         let is_later = header.timestamp_us > head.header.timestamp_us;
         // A peer of an ended epoch could not verify the reply. Its certificates have no effect, and it needs the proofs.
         let replacement =
@@ -215,6 +218,29 @@ impl Driver {
         }
         // The other peers have followed this node's log since they announced their heads.
         is_later.then(|| self.review_earlier_heads(host, proof)).flatten()
+    }
+
+    fn begin_live_lock_check(&mut self, proof: &FinalityProof) {
+        let (_, lock, _) = self.core.get_progress();
+        let mut check = StoredLockCheck::from_lock(lock, self.replica.chain.get_head().timestamp_us);
+        check.record_head(proof);
+        if self.live_lock_check.is_none() && check.is_pending() && self.is_certified(proof) {
+            self.live_lock_check = Some(check);
+        }
+    }
+
+    pub(super) fn request_lock_confirmations(&mut self, host: &mut impl Host) {
+        let is_forked = matches!(self.get_status().stall_reason, Some(StallReason::Fork { .. }));
+        self.live_lock_check.take_if(|check| is_forked || !check.is_pending());
+        let Some(check) = &self.live_lock_check else { return };
+        let now_us = host.read_clocks().monotonic_us;
+        if now_us >= self.next_lock_request_us {
+            self.next_lock_request_us = now_us + LOCK_REQUEST_INTERVAL_US;
+            let request = Message::HandshakeRequest { nonce: check.create_nonce() };
+            for verifier in self.membership.committee.get_verifiers().filter(|it| *it != self.replica.node) {
+                self.peers.send_message(host, now_us, Recipients::Node(verifier), request.clone());
+            }
+        }
     }
 
     /// A node that was catching up can finalize buffered blocks of a replaced log after its peers have announced their

@@ -50,6 +50,16 @@ fn epoch_changes_beside_a_flood_with_a_short_id_window() {
     require_passes([51002173], options);
 }
 
+/// Known issue: the only honest sequencer loses a turn for an equivocation just before the faults ended, and three liars
+/// hold each of two rotations for 2.5 s. About one variant in 15 takes 5.1 s.
+#[test]
+#[should_panic(expected = "for a new final block")]
+fn log_resumes_soon_after_the_only_honest_sequencer_has_stopped_equivocating() {
+    let options =
+        RunOptions { scenario_seed: Some(60013415), protocol_version: Some(3), ..RunOptions::default() };
+    require_passes(0..200, options);
+}
+
 #[test]
 fn log_resumes_after_a_divergence_and_a_restart() {
     require_passes([50025918], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
