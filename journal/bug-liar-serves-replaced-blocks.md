@@ -13,9 +13,13 @@ That verdict lasts 200 ms, since verifiers may still be fetching a recovery's la
 
 **Rejected.** A hash path from the head to each old block costs a query for each block of a lookup. No path crosses a gap or many blocks of format 1, and gateways relay none, so a liar could claim that it has no path.
 
+**Failed attempt.** A package first checked a gateway's blocks and epoch proofs too. One paused fallback node then made every old lookup through a healthy gateway take 1.26 s instead of 4 ms,
+and `pending` with a timeout of 1 s, as the independent test of this fix showed.
+
 **Cost.** Two queries to each verifier, or to each node URL of a package, every 5 s while old blocks are read. The first such read after 10 s waits for them, at most 1 s, or 500 ms in a package.
 
 **What remains.** The node is believed if no verdict arrives within 1 s, which a client cannot tell from a stopped log. Its blocks are also accepted if it lies about its head and no pause is known: 0.2.0 recovered the log,
-the replaced log was dated ahead, or a package has no other node's URL.
+the replaced log was dated ahead, or a package has no other node's URL. A package also believes a lying gateway.
 
 **Test.** `crates/client/tests/mock_cluster/restored_log.rs`, whose timers are stopped so that load delays no verdict, and the cases `package_confirms_replaced_payment` and `gateway_before_first_block_reads_replaced_log`.
+`clients/tests/test_python_continuity.py` has the lying gateway as an expected failure.

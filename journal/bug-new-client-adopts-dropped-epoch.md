@@ -7,7 +7,7 @@
 **Cause.** The proof is valid, and a new client has no head that contradicts it. Once adopted, it made the restored log's certificates look like lies.
 
 **Fix.** Before a boundary older than 2 s is adopted, a `Reader` asks the verifiers, with the check that it already ran after failures. It refuses the proof if a third of the stake with keys
-that the proof keeps contradicts it, or if a quorum's commit heights are below it. A package asks its other servers for a contradicting certificate by such keys. A required checkpoint needs no check.
+that the proof keeps contradicts it, or if a quorum's commit heights are below it. A package that gets the proof from a node asks its other servers for a contradicting certificate by such keys. A required checkpoint needs no check.
 
 **Cost.** One connection to each verifier when a process learns an old epoch, and up to 2 s if over two thirds of the stake are silent. While the log is stopped, a package waits up to 1 s, once, for a silent server.
 

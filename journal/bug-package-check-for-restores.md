@@ -13,7 +13,7 @@ If a lookup's check fails, only its expired ids become `PENDING`. A follower tha
 A signed round below a verified block, or a higher block with an earlier time that the verifiers confirm, also shows a restore.
 
 A lookup without an expired id made no check, which an independent test saw after the restored log's own epoch change. It also occurs without one.
-Now every lookup with an outcome checks after a pause of 2 s, which costs it two queries, and at most 3 s if a server is silent.
+Now every lookup with an outcome checks after a pause of 2 s, which costs it two queries, 250 ms if another server is silent, and at most 3 s.
 
 A block that directly follows the lost one now shows the restore by its `parent_hash`, also to a follower whose cursor is pruned.
 

@@ -1,8 +1,11 @@
 """A client notices a restore that drops a block which it has verified, and that check fails no other read."""
 
 import itertools
+import select
+import socket
 import struct
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from attestlog import LogDivergedError, UnavailableError, create_transfer
@@ -227,3 +230,21 @@ def test_node_that_cannot_decode_a_signed_round_is_unavailable(start_server):
     node = start_server(503, prove_freshness=lambda request: 400, confirm_epoch=lambda request: 503)
     with pytest.raises(UnavailableError):
         create_client(start_server(503, confirm_epoch=None), nodes=[node], timeout=2).read_head()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known issue")
+def test_new_client_refuses_a_replaced_block_from_a_lying_gateway(start_server):
+    log = MockLog(1, 1)
+    gateway = start_server(get_reply=log.copy_prefix(2).get_reply)
+    log.restore_height(1)
+    log.append_blocks(1)
+    client = create_client(gateway, nodes=[start_server(get_reply=log.get_reply)])
+    assert client.read_block(2).header.timestamp_us == log.headers[2].timestamp_us
+
+
+def test_silent_node_delays_no_old_block_of_a_gateway(start_server):
+    log = MockLog(1)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        node = SimpleNamespace(url=f"http://127.0.0.1:{listener.getsockname()[1]}")
+        create_client(start_server(get_reply=log.get_reply), nodes=[node]).read_block(1)
+        assert not select.select([listener], [], [], 0)[0], "the client has connected to the node"

@@ -40,8 +40,9 @@ impl Server {
         let (own, mut others): (Vec<_>, Vec<_>) =
             self.trust.epoch_confirmer.list_servers().into_iter().partition(|server| server.url == self.url);
         others.retain(|server| !server.is_silent());
-        // A restore takes longer than a header is recent.
-        let needs_check = !others.is_empty() && !is_recent(&boundary, get_cluster_time_us());
+        // A gateway checks its nodes itself, and a restore takes longer than a header is recent.
+        let needs_check =
+            !self.is_gateway && !others.is_empty() && !is_recent(&boundary, get_cluster_time_us());
         let Some(server) = own.into_iter().next().filter(|_| needs_check) else { return Ok(()) };
         let (known_epoch, candidate) = (self.trust.verifier.get_committee().epoch, candidate.clone());
         // A task, so that calls with a shorter timeout do not cancel it every time.

@@ -31,7 +31,7 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) type HeadCheck = Mutex<Option<(Instant, Option<u64>)>>;
 
 impl Trust {
-    /// Ends once most nodes have answered, so that a silent one delays no read.
+    /// Ends once over half of the nodes have answered, not counting those that are known to be silent.
     async fn collect_pauses(self: Arc<Self>) {
         let (servers, deadline) = (self.epoch_confirmer.list_servers(), Instant::now() + HOLDINGS_TIMEOUT);
         let nodes = servers.iter().filter(|server| !server.is_gateway && !server.is_silent());
@@ -52,8 +52,8 @@ impl Trust {
 impl Server {
     /// Call it before accepting a proof of `header` from this server.
     pub(super) async fn check_not_replaced(&self, header: &Header) -> Result<(), ServerError> {
-        // A restore takes longer than a header is recent.
-        if !is_recent(header, get_cluster_time_us()) {
+        // A gateway checks its nodes itself, and a restore takes longer than a header is recent.
+        if !self.is_gateway && !is_recent(header, get_cluster_time_us()) {
             Box::pin(try_join(self.check_head(), self.check_stated_pauses(header))).await?;
         }
         Ok(())
@@ -91,10 +91,6 @@ impl Server {
     }
 
     async fn check_head(&self) -> Result<(), ServerError> {
-        // A gateway checks its nodes itself.
-        if self.is_gateway {
-            return Ok(());
-        }
         let (own, others): (Vec<_>, Vec<_>) =
             self.trust.epoch_confirmer.list_servers().into_iter().partition(|server| server.url == self.url);
         let Some(server) = own.into_iter().next().filter(|_| !others.is_empty()) else { return Ok(()) };
