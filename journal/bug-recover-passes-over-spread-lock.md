@@ -6,9 +6,9 @@
 
 **Cause.** `recover` adopted a lower certificate, but the holders sent their lock to the recovered verifiers, so every view had a base without a block.
 
-**Fix.** It refuses if a running node or another verifier holds that lock, and names the holders and the steps that discard it, as it does for a finality certificate.
+**Fix.** It refuses if another node holds that lock, and names the holders and the steps that discard it, as it does for a finality certificate.
 It first asks for the final heights again, because a log that has resumed finalizes the lock's block and then no longer serves it.
 
-**Cost.** The operator must back up and restore each holder. The lock of a stopped sequencer or observer is still passed over, and can stop the log if that node starts before it resumes.
+**Cost.** The operator must back up and restore each holder. A stopped holder counts too, because it may start before the log resumes.
 
-**Test.** `lock_without_its_block_is_refused_if_a_verifier_would_spread_it` in `crates/cli/tests/recover.rs`.
+**Test.** `lock_without_its_block_is_refused_if_another_node_would_spread_it` in `crates/cli/tests/recover.rs`. On real processes, the log resumed after the advised steps.

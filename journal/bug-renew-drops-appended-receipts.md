@@ -13,3 +13,5 @@ between that check and the rename are appended to the new file.
 
 **Found by an independent test of the first fix:** two renewals at once still lost receipts. The check and the rename now hold the
 directory's lock, and an input that was replaced just after it was opened still counts as in place (`in_place.rs`).
+
+**Without the fixes,** the case lost 1 or 2 receipts in each of 10 runs, and both unit tests failed. No test covers the directory's lock.

@@ -9,3 +9,4 @@
 **Cost.** One request for each block of the proofs that are still valid.
 
 **Test.** `tests/cases/connectors/package_ignores_restore.py`.
+Without the comparison it fails: `renew` counts the receipt as still valid.

@@ -7,3 +7,4 @@
 **Fix:** It is refused, because standard output has the report.
 
 **Test:** `tests/cases/connectors/k68_renew_output_dash.py`.
+It fails without the check.

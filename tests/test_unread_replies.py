@@ -38,6 +38,7 @@ def test_reply_beyond_the_quota_has_every_result(tmp_path):
         cluster.run_command("epoch", "submit", "proposal.json", "approval.json", "--timeout=100s")
         transfers = [make_transfer(1, 2, 1, linked=index % 2 == 0) for index in range(TRANSFER_COUNT)]
         wait_until(lambda: is_committed(cluster.submit_transfers(*transfers)), "the transfers are committed", 120)
+        refusals = []
 
         def find_streamed_reply(path, transfers):
             """Leaves the replies unread until one has no length, because it is encoded while it is read."""
@@ -47,13 +48,15 @@ def test_reply_beyond_the_quota_has_every_result(tmp_path):
                         assert response.getheader("Content-Type") == "application/json"
                         reply = json.load(response)
                         return all(result["status"] != "pending" for result in reply["results"]) and reply
-                assert response.status in (429, 503), response.read()
+                refusals.append(response.read())
+                assert response.status in (429, 503), refusals[-1]
 
         # Each conflict has a receipt, so a reply takes about 20 MB.
         conflicts = [transfer | {"amount": "2"} for transfer in transfers]
         results = wait_until(lambda: find_streamed_reply("/v1/transfers", conflicts), "a long reply", 300)["results"]
         assert [uuid.UUID(result["id"]) for result in results] == [uuid.UUID(it["id"]) for it in transfers]
         assert {result["status"] for result in results} == {"conflict"}
+        assert any(b"waiting to be read; nothing was submitted" in refusal for refusal in refusals)
 
         # The retry of a group's last member has `linked_entries`.
         suffixes = transfers[1:2048:2]

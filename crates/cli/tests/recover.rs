@@ -84,20 +84,28 @@ fn lock_that_no_node_would_execute_is_refused() {
     assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 1 "));
 }
 
-#[test]
-fn lock_without_its_block_is_refused_if_a_verifier_would_spread_it() {
+fn create_cluster_with_bare_lock(holder: &str) -> Workspace {
     let workspace = create_cluster(3, Phase::Commit);
     let directory = workspace.open_directory("cluster");
-    let (genesis, path) =
-        (directory.load_genesis().unwrap(), directory.get_data_directory("verifier-1").unwrap());
+    let (genesis, path) = (directory.load_genesis().unwrap(), directory.get_data_directory(holder).unwrap());
     let vote = Vote { phase: Phase::Attest, view: 1, height: 4, block_hash: Hash::ZERO };
     let records = create_recovery_records(&Default::default(), 1, Some(&sign_certificate(&workspace, vote)));
     let mut store = open_store(Arc::new(RealFileSystem), &path, genesis, StorageConfig::default()).unwrap();
     store.writer.append(&records).unwrap();
     store.writer.sync().unwrap();
-    drop(store);
-    workspace.expect_error(RECOVER, "the lock of height 4 (held by verifier-1) would stop the log");
-    assert!(workspace.expect_success(&format!("{RECOVER} --without verifier-1")).contains("from height 1 "));
+    workspace
+}
+
+#[test]
+fn lock_without_its_block_is_refused_if_another_node_would_spread_it() {
+    for (holder, other_height) in [("verifier-1", 1), ("sequencer-0", 3)] {
+        let workspace = create_cluster_with_bare_lock(holder);
+        workspace
+            .expect_error(RECOVER, &format!("the lock of height 4 (held by {holder}) would stop the log"));
+        let report = workspace.expect_success(&format!("{RECOVER} --without {holder}"));
+        assert!(report.contains(&format!("from height {other_height} ")), "{report}");
+    }
+    assert!(create_cluster_with_bare_lock("verifier-0").expect_success(RECOVER).contains("from height 3 "));
 }
 
 #[test]

@@ -334,7 +334,8 @@ impl<'a> Survey<'a> {
     }
 
     /// Returns the highest-ranking certificate whose blocks some node holds. A lock without its blocks would stop
-    /// the log forever, so it is an error if a holder would spread it. So is a finality certificate without them.
+    /// the log forever, so it is an error unless only the own disk has it, where the recovery replaces it. A finality
+    /// certificate without them is always one.
     pub fn select_lock(&mut self) -> Result<Option<AdoptedLock>> {
         let (mut candidates, mut final_height) = (BTreeMap::<Vote, (Certificate, Vec<String>)>::new(), 0);
         let mut add_candidate = |certificate: &Certificate, holder: &str| {
@@ -377,19 +378,12 @@ impl<'a> Survey<'a> {
             let has_resumed =
                 || self.fetch_final_heights(&self.running_nodes).values().any(|it| *it > certified_height);
             ensure!(
-                !holders.iter().any(|name| self.would_spread_lock(name)) || has_resumed(),
+                holders == [self.sources.membership.own.name.as_str()] || has_resumed(),
                 "the lock of height {height} (held by {holder_list}) would stop the log, because no reachable node supplies \
                  its blocks above height {final_height}. Start a node that has them. {DISCARD_ADVICE}"
             );
         }
         Ok(None)
-    }
-
-    /// Returns whether the node `name` runs, or may have to, before the log resumes. The recovery replaces the own lock.
-    fn would_spread_lock(&self, name: &str) -> bool {
-        let Membership { committee, own, .. } = &self.sources.membership;
-        let node = committee.find_node(name).filter(|node| *node != own.id);
-        node.is_some_and(|node| self.running_nodes.contains(&node) || committee.is_verifier(node))
     }
 
     /// Catch-up fetches the blocks up to `final_height`.
