@@ -91,6 +91,10 @@ pub struct ImportArguments {
 }
 
 pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
+    import_file(arguments).await.map_err(add_retry_advice)
+}
+
+async fn import_file(arguments: &ImportArguments) -> Result<()> {
     let paths = arguments.resolve_paths()?;
     let results_path = paths.results.clone();
     let (mut rows, ambiguity) = arguments.read_rows()?;
@@ -144,7 +148,7 @@ pub async fn run_import(arguments: &ImportArguments) -> Result<()> {
     }
     report["notice"] = result.as_ref().map_or(Value::Null, |notice| json!(notice));
     arguments.output.print_report(&report)?;
-    if let Some(notice) = result.map_err(add_retry_advice)?.filter(|_| !arguments.dry_run) {
+    if let Some(notice) = result?.filter(|_| !arguments.dry_run) {
         tracing::warn!("{notice}");
     }
     write_result
