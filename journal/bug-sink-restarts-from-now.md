@@ -12,9 +12,10 @@ another timeline was lost, and one on the same timeline was dropped on purpose. 
 standbys, which both took timeline 2, so the server's start time is compared too.
 
 The record's name had the system identifier, which a logical replica does not share, so a second record is named by the connection's addresses. A sink that could not
-write the record only warned. It now writes it before it creates the table, and otherwise stops and names the position.
+write the record only warned. It now writes it before it creates the table, and otherwise stops and names the position. An independent test of that found that
+`--from oldest` on a new server took the record of an earlier `--from now`, so it takes the lower of the two.
 
-**Cost:** A first run with `--from now` or `oldest` needs a writable `--dir`. If that directory is lost with the table, nothing tells a restart from a first run, so only
+**Cost:** A new server at the same addresses counts as a failover. A first run with `--from now` or `oldest` needs a writable `--dir`. If that directory is lost with the table, nothing tells a restart from a first run, so only
 a numeric `--from` covers it, as it does a logical replica under other addresses. A server
 that hides its timeline, or has restarted since the sink last ran, makes a dropped table start at its earlier position.
 

@@ -92,16 +92,17 @@ def test_linked_group_that_outlasts_the_timeout_is_stored(tmp_path, postgres_ser
 
 def test_table_starts_at_its_first_position_on_another_system_at_the_same_address(tmp_path, postgres_server):
     """A logical replica has its own system identifier, and lacks a table that was created after it."""
-    server, arguments = postgres_server, ["sink", "--database", postgres_server.url, "--from=now", "--once"]
+    server, arguments = postgres_server, ["sink", "--database", postgres_server.url, "--once"]
     with start_cluster(tmp_path, *ONE_VERIFIER) as cluster:
         cluster.submit_transfers(make_transfer(1, 2, 1))
-        cluster.run_command(*arguments)
+        cluster.run_command(*arguments, "--from=now")
         cluster.submit_transfers(make_transfer(1, 2, 1))
-        server.crash_server()
-        shutil.rmtree(server.directory / "data")
-        PostgresServer(server.directory, server.port).start_server()
-        cluster.run_command(*arguments)
-        assert server.run_query("SELECT position FROM attestlog_entries") == ["1"]
+        for start, expected_positions in [("now", ["1"]), ("oldest", ["0", "1"])]:
+            server.crash_server()
+            shutil.rmtree(server.directory / "data")
+            PostgresServer(server.directory, server.port).start_server()
+            cluster.run_command(*arguments, f"--from={start}")
+            assert server.run_query("SELECT position FROM attestlog_entries ORDER BY 1") == expected_positions
 
 
 def test_sink_that_cannot_record_its_start_continues_a_table_and_creates_none(tmp_path, postgres_server):

@@ -96,7 +96,10 @@ def run_scenario(restarts_sink):
 
 def find_faults():
     with start_cluster():
-        return run_scenario(restarts_sink=False) + run_scenario(restarts_sink=True)
+        faults = run_scenario(restarts_sink=False)
+        # Otherwise the second scenario's new server, at the same addresses, would count as another failover.
+        shutil.rmtree("cluster/sink-starts")
+        return faults + run_scenario(restarts_sink=True)
 
 
 if __name__ == "__main__":

@@ -57,6 +57,7 @@ def find_faults():
         cluster.change_epoch("--limit=max_holds=9000000", timeout="120s")
         payment_height = wait_until(lambda: cluster.submit_transfer().get("height"), 120, "a payment commits")
         wait_for_segment_above(payment_height)
+        wait_until(lambda: any(archive.glob("epochs/*.proof")), 120, "the archive has the epoch's proof")
         cluster.run_command("cluster", "down")
         for path, last_height in list_segments().items():
             if last_height <= hole_height and not IS_CONTROL:

@@ -226,7 +226,13 @@ async fn open_table(
             return Ok(cursor);
         }
         if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
-            state.from = file.read_lost_start()?.map_or(state.from, Start::Position);
+            state.from = match (file.read_lost_start()?, state.from) {
+                // The record may be that of an earlier table with `--from now`.
+                (Some(position), Start::Oldest) => {
+                    Start::Position(position.min(find_start(follower, Start::Oldest).await?.position))
+                }
+                (position, from) => position.map_or(from, Start::Position),
+            };
         }
         let position = start.insert(find_start(follower, state.from).await?).position;
         if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
