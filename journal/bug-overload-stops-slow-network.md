@@ -22,5 +22,7 @@ On real processes, later payments were still late in two runs on a busy machine,
 
 **Tests.** `log_resumes_after_a_burst_on_a_slow_network`, and the case `stress/k45_repeated_block_replies_stop_slow_network`.
 
-**Still open at f5d03911.** The case passed five times at a421526f, and then failed 4 of 4 runs: 15 to 49 of 49 later payments took over 5 s, and in two runs
-4 and 33 did not commit in time. It is expected to fail again. The commits between were not bisected; 5ef47328, which forgets announced replies at a reconnection, is the likeliest.
+**Still open.** The case passed five times at a421526f, and then failed 4 of 4 runs at f5d03911, which looked like a regression by 5ef47328. It is none. Optimized builds that ran side by side,
+at load averages of 130 to 180 on 32 cores, failed 4 of 8 runs at a421526f and 5 of 8 at fa96976b, and no Control connection closed in any. The log needs 15 to 25 s to clear the burst,
+and a later payment waits for whole blocks of it, so the case lies at its limit. With less processor time the load generator submits fewer transfers, and the case passes more often.
+A fix must send fewer bytes: the reports alone are 30 to 50 MB, and the repeated blocks 10 to 27 MB.

@@ -23,7 +23,7 @@ even with terms of 2 s, and failed views pass as fast as they are skipped. A jum
 During an upgrade, a node that has just started waits about as long for the statements before it takes certificates from 0.2.0.
 
 **Still open.** A liar can state any header. Nodes that were not recovered themselves learn of the recovery up to 2 s after the log resumes.
-That window is read from the code: without its wait, the case passed 5 of 5 runs.
+That window is read from the code: without its wait, the case passed 5 of 5 runs. A unit test in `crates/driver/src/driver/replaced_logs.rs` shows it, and is expected to fail.
 
 **Tests.** The cases `released_node_stops_restored_cluster`, which now waits until the nodes know of the recovery, and `emptied_peer_relays_replaced_certificate`.
 `crates/driver/src/driver/replaced_lock.rs` tests the stored lock.

@@ -319,6 +319,8 @@ impl Driver {
 
 #[cfg(test)]
 mod tests {
+    use attestlog_types::holdings::Holdings;
+
     use super::*;
 
     #[test]
@@ -333,6 +335,21 @@ mod tests {
         assert!(!check_support(6, &[(0, Some(100)), (1, Some(100)), (2, None), (3, None), (5, None)]));
         let committee = attestlog_types::testing::TestCluster::new(&[5, 2, 2], 1, 1).committee;
         assert!(is_supported(&committee, 0, &[(1, StatedLog::default())].into(), 100));
+    }
+
+    /// Known issue: a recovery shows only in the statements that follow the first new block.
+    #[test]
+    #[should_panic(expected = "the replaced log is supported")]
+    fn peer_of_an_earlier_release_is_not_supported_by_statements_from_just_after_the_recovery() {
+        let committee = attestlog_types::testing::TestCluster::new(&[3, 3, 3, 2, 1], 1, 1).committee;
+        let (kept_us, replaced_us, recovery_us) = (100, 200, 300);
+        let check_support = |final_timestamp_us| {
+            let replaced_times_us = vec![kept_us + 1..=kept_us + 1, recovery_us..=recovery_us];
+            let stated = Holdings { final_timestamp_us, replaced_times_us, ..Holdings::default() };
+            is_supported(&committee, 5, &(0..4).map(|peer| (peer, (&stated).into())).collect(), replaced_us)
+        };
+        assert!(!check_support(recovery_us + 1));
+        assert!(!check_support(kept_us), "the replaced log is supported");
     }
 
     #[test]
