@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use attestlog_storage::{Completeness, CrashMode, Result, StorageError, copy_log};
+use attestlog_storage::{Completeness, CrashMode, Fault, Result, StorageError, copy_log};
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::record::Record;
@@ -46,6 +46,30 @@ fn retention_archive_receives_the_proofs() {
     write_snapshot(&store, 100).unwrap();
     run_maintenance(&store, 2_000).unwrap();
     assert_eq!(disk.open_archive("/archive").unwrap().get_epochs().get_proofs(0), proofs);
+}
+
+/// Known issue: see `journal/bug-archived-segment-precedes-its-proof.md`.
+#[test]
+#[should_panic(expected = "the archive lacks a proof")]
+fn crash_leaves_no_archived_segment_without_its_proofs() {
+    let (template, proofs) = (create_pruning_disk(Some("/archive")), create_proofs(1));
+    let mut store = template.open_store().unwrap();
+    store.writer.append(&[Record::Epoch(proofs[0].clone())]).unwrap();
+    write_snapshot(&store, 100).unwrap();
+    drop(store);
+    for success_count in 0..100 {
+        let disk = template.copy();
+        let store = disk.open_store().unwrap();
+        disk.file_system.plan_fault(success_count, Fault::FailUntilCrash);
+        let _ = run_maintenance(&store, 2_000);
+        let files = disk.file_system.list_all_files();
+        let is_archived = |extension: &str| {
+            files
+                .iter()
+                .any(|(path, _)| path.starts_with("/archive") && path.extension() == Some(extension.as_ref()))
+        };
+        assert!(!is_archived("segment") || is_archived("proof"), "the archive lacks a proof");
+    }
 }
 
 /// Returns a disk with three proofs, whose final header is the boundary of `last_epoch`.
