@@ -14,6 +14,7 @@ A signed round below a verified block, or a higher block with an earlier time th
 
 A lookup without an expired id made no check, which an independent test saw after the restored log's own epoch change. It also occurs without one.
 Now every lookup with an outcome checks after a pause of 2 s, which costs it two queries, 250 ms if another server is silent, and at most 3 s.
+Concurrent lookups share one check: at first each made its own, and 2,000 of them exhausted the process's descriptors, as the independent test of this fix showed.
 
 A block that directly follows the lost one now shows the restore by its `parent_hash`, also to a follower whose cursor is pruned.
 

@@ -4,6 +4,8 @@ import itertools
 import select
 import socket
 import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from types import SimpleNamespace
 
@@ -81,6 +83,28 @@ def test_lookup_that_finds_a_receipt_reports_a_restore(start_server):
     log.headers.append(build_header(log.headers[-1]))
     with pytest.raises(LogDivergedError):
         client.look_up_outcomes([transfer])
+
+
+def test_concurrent_lookups_share_one_check(start_server):
+    def get_reply(request):
+        if request.query == "Lookup":
+            return serve_proofs(proof)
+        return POSSIBLY_PRUNED_REPLY if request.query == "Finality" and not is_head(request) else log.get_reply(request)
+
+    def is_head(request):
+        return request.query == "Finality" and SELECTORS[request.body[9]] == "Latest"
+
+    log, transfer, lookup_count = MockLog(), create_transfer(1, 2, 3), 64
+    server, proof = start_server(get_reply=get_reply), build_proof(transfer)
+    client = create_client(server)
+    log.append_blocks(1)
+    for _ in range(2):
+        append_after_pause(log, client, LONG_PAUSE_US)
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(lookup_count) as executor:
+        list(executor.map(client.look_up_outcomes, [[transfer]] * lookup_count))
+    # A header stays unchecked, so the check is repeated every 2 s.
+    assert 1 <= sum(map(is_head, server.requests)) <= 1 + (time.monotonic() - start_time) / 2
 
 
 def test_read_does_not_need_an_old_header_whose_holder_is_down(start_server):

@@ -118,6 +118,8 @@ struct Shared {
     trust: Arc<Trust>,
     clock: ClusterClock,
     clock_start: OnceCell<()>,
+    /// When a lookup last checked for a restore. It is locked during that check.
+    lookup_check_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
     gateways: ServerPool,
     nodes: ServerPool,
     /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.
@@ -208,6 +210,7 @@ impl Client {
             readers: ServerPool::new(create_gateways()?.into_iter().chain(create_nodes()?)),
             clock: ClusterClock::new(),
             clock_start: OnceCell::new(),
+            lookup_check_time: Arc::default(),
             trust,
         };
         shared.trust.epoch_confirmer.set_servers(&shared.readers.servers);

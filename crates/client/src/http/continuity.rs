@@ -269,15 +269,14 @@ impl Client {
             state.latest.is_some_and(|(_, time)| time.elapsed() >= MIN_PAUSE) || !state.unchecked.is_empty()
         });
         let is_expired = |report: &OutcomeReport| matches!(report.outcome, Outcome::Expired);
-        let duration = deadline.saturating_duration_since(Instant::now());
-        let client = match reports.iter().any(is_expired) {
-            true => self.clone().with_timeout(duration),
-            false => self.clone().with_min_height(0).with_timeout(duration.min(OPTIONAL_CHECK_TIMEOUT)),
-        };
-        if has_paused
-            && reports.iter().any(|report| !matches!(report.outcome, Outcome::Pending(_)))
-            && let Err(error) = client.read_head().await
-        {
+        let client = self.clone().with_timeout(deadline.saturating_duration_since(Instant::now()));
+        if !has_paused || reports.iter().all(|report| matches!(report.outcome, Outcome::Pending(_))) {
+            return continuity.check_log_unchanged();
+        }
+        if !reports.iter().any(is_expired) {
+            // The outcomes count without it.
+            let _ = timeout_at(deadline, self.run_shared_check()).await;
+        } else if let Err(error) = client.read_head().await {
             for report in reports.iter_mut().filter(|report| is_expired(report)) {
                 let detail =
                     Some(format!("the id has no outcome, and the check for a restore failed: {error}"));
@@ -288,6 +287,20 @@ impl Client {
             }
         }
         continuity.check_log_unchanged()
+    }
+
+    /// Reads the head, unless a concurrent or recent lookup has. Each would otherwise open its own connections.
+    async fn run_shared_check(&self) {
+        let client = self.clone().with_min_height(0).with_timeout(OPTIONAL_CHECK_TIMEOUT);
+        let mut check_time = self.shared.lookup_check_time.clone().lock_owned().await;
+        if check_time.is_none_or(|time| time.elapsed() >= MIN_PAUSE) {
+            // A task, so that lookups with a shorter timeout do not cancel it every time.
+            let check = tokio::spawn(async move {
+                let _ = client.read_head().await;
+                *check_time = Some(Instant::now());
+            });
+            let _ = check.await;
+        }
     }
 }
 
