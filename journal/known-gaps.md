@@ -13,100 +13,102 @@ Each test is marked as expected to fail.
 | --- | --- |
 | An import of release 0.1.0 pays again if its journal and results are lost and every node has pruned that release's blocks. | `connectors/pruned_released_import_pays_again` |
 | A node that falsely states an archive lets the last nodes with the whole log leave. | `crates/catchup/src/readiness.rs` |
-| A signed block is replaced if its sequencer and all its signers are dead, paused or cut off during the handover. No client had a receipt. | `core/k50_signed_block_replaced` |
+| A signed block is replaced if its sequencer and all its signers are dead, paused, cut off or late during the handover. No client had a receipt. | `core/k50_signed_block_replaced` |
 | A faulty sequencer can replace a signed block that has no lock. No client had a receipt. | `crates/consensus/tests/scenarios/carry_over.rs` |
+| The feed skips lines if its output is copied and later deleted by another machine, or across a kill of the feed. Rename the output first. | `crates/tools/src/feed/tests.rs` |
+| A sink with `--from now` that loses both its table and its `--dir` restarts at the new present. Pass a position. | `tests/test_tools_sink_parts.py` |
 | A Python signal handler that raises just after `next(follower)` drops that entry. Resume from the stored cursor. | `clients/signal_after_next_skips_entry` |
 
 ### Wrong answers
 
 | Trigger and effect | Test |
 | --- | --- |
-| If a restore dropped an epoch change, a node on its earlier disk makes new gateways refuse payments, and a new package can call a dropped payment `committed`. Stop that node and delete `epochs.bin`. | `connectors/replaced_epoch_stops_new_clients` |
-| After a restore, a node that lies, or that is the only one in reach, can serve old blocks of the replaced log to a new client. | `crates/client/tests/mock_cluster/restored_log.rs` |
-| A package misses a restore if its follower's last position is pruned, if the holder of the lost height is down, or if a server lies about a log that was dated ahead. | `clients/tests/test_python_continuity.py` |
-| A disk of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if no running node knows of the recovery. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
+| After a restore, a node on its earlier disk can serve replaced blocks or a dropped epoch to a new client that no other node answers within 1 s. Stop that node, and delete `epochs.bin`. | `crates/client/tests/mock_cluster/restored_log.rs` |
+| After a restore, a lying gateway can serve a new package replaced blocks. So can a lying node, if 0.2.0 recovered the log or the replaced log was dated ahead. | `clients/tests/test_python_continuity.py` |
+| A package misses a restore if its follower's last position is pruned, or if the holder of the lost height is down. | `clients/tests/test_python_continuity.py` |
+| A disk or archive of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if every node that knew of the recovery is gone. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
-| Before protocol version 3, reboots and liars can add a second clock step. From it on, a liar can spend a rebooted verifier's step budget. | `crates/clock/tests/cluster.rs` |
-| A token that leaves over 256 MiB of replies unread can get 500 for a request that was submitted. | `crates/api/src/reply_budget.rs` |
+| A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
+| Before protocol version 3, reboots and liars can add a second clock step. From it on, a liar can spend the step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |
+| A lying sequencer can date a late payment of a 0.2.0 client back into a stall, and can use up an id whose signer lacks a permission. | `crates/simulator/tests/simulator/clocks.rs`, `crates/replica/src/admission.rs` |
+| A gateway that reaches only lying sequencers that refuse every envelope stays ready. | `crates/cli/tests/faulty_replies/diagnoses.rs` |
 
 ### Hangs and delays
 
 | Trigger and effect | Test |
 | --- | --- |
-| After a restore, a node that returns on its earlier disk stops the cluster if it lies, or runs 0.2.0 and returns within 4 s. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs` |
+| After a restore, a node that returns on its earlier disk stops the cluster if it lies, if it runs 0.2.0 and returns within 4 s, or if its lock is within 2 views and 64 blocks of the new log. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs`, `crates/driver/src/driver/replaced_logs.rs`, `crates/driver/src/driver/replaced_lock.rs` |
+| The log stops if needed verifiers have syncs of 2 s, those with a third of the stake do not, and a sequencer lies or runs 0.2.0, or a verifier withholds its votes. | `crates/simulator/tests/simulator/slow_links.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
-| In an overload, nodes 7 or more times slower than the reference keep only a part of their capacity. | `crates/simulator/tests/simulator/overload.rs` |
-| In one of 30,300 simulated runs, a divergence beside a verifier's restart stopped the log for over 5 s after the faults ended. | `crates/simulator/tests/simulator/random.rs` |
-| On links of 20 Mbit/s, a burst delays later payments by 20 s or more. | `stress/k45_repeated_block_replies_stop_slow_network` |
-| Writes stall for over 5 s if the last sequencer needs a state sync. | `stress/k54_last_sequencer_needs_state_sync` |
+| Three liars stop the log for 5.1 s if the fourth sequencer has only just stopped equivocating. | `crates/simulator/tests/simulator/random.rs` |
+| An overload leaves only a part of the capacity if the nodes are 7 or more times slower than the reference, or the network far slower than the processors. | `crates/simulator/tests/simulator/overload.rs` |
+| On links of 20 Mbit/s, a burst delays later payments by 15 s or more. | `stress/k45_repeated_block_replies_stop_slow_network` |
+| Writes stall for over 5 s if the last sequencer needs a state sync, and for over 10 s if every node is killed and must replay a long log. | `stress/k54_last_sequencer_needs_state_sync`, `stress/k53_long_replay_delays_restart` |
+| A cut of only the links between verifiers holds a catch-up for up to 10 s, and a large report that is lost in a reconnection waits 8 to 30 s. | `crates/consensus/tests/scenarios/catch_up.rs`, `crates/consensus/src/core/overdue/pacing.rs` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
-| A lying member keeps blocks below a gap hidden while it runs, and each liar can cost a download 500 ms. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/catchup/src/requests.rs` |
+| If a restore drops a change of over two thirds of the stake's keys, a running package's payments stay `pending`. | `connectors/package_pays_pending_after_restore_of_old_keys` |
+| A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. Only a lookup names the awaited node. | `storage/restarted_cluster_keeps_pruned_id_pending`, `crates/cli/tests/faulty_replies/diagnoses.rs` |
+| A lying member keeps blocks below a gap hidden while it runs. | `crates/catchup/tests/catch_up/replaced_log.rs` |
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
+| Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, no epoch activates during an overload. | `crates/simulator/tests/simulator/random.rs` |
+| One lying sequencer can delay a payment by up to 1.4 s, and raise p99 by more than half. | `crates/simulator/tests/simulator/known_delays.rs` |
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
-| Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, one kept an epoch from activating. | `crates/simulator/tests/simulator/random.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
-| `audit --node` fails without a verdict if a segment file was removed. | `tests/test_tools_audit.py` |
+| The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. | `crates/client/tests/mock_cluster/split_requests.rs` |
+
+### Other faults
+
+| Trigger and effect | Test |
+| --- | --- |
+| A node that cannot seal its blocks keeps every id in memory, and grows by about 2 MB/s at 90,000 transfers/s. | `crates/catchup/tests/catch_up/lookups.rs` |
+| A node that stops just after an epoch change can leave an archive that `restore` accepts only with an `epochs.bin`. | `crates/storage/tests/storage/epochs.rs` |
+| With one archive, `history_at_risk` shows where snapshots are rarer than `retention`. | `crates/storage/tests/storage/retention/last_copies.rs` |
+| During an upgrade, nodes of 0.2.0 log a warning for each message that they do not know. | `operator/upgrade_makes_released_nodes_warn` |
+| Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it. | `clients/tests/test_java_cluster.py` |
 
 ### Without a test
 
-The later sections have more, on the 5 s bound, time, the intake and stored proofs.
+The later sections have more, on the 5 s bound, time, the intake and stored proofs. Each is read from the code unless it says otherwise.
 
-Each is read from the code unless it says otherwise.
+- The check of a replaced lock also misses a verifier whose state cannot be loaded, or that holds a third of the stake.
+- A liar's step budget also stays if the honest verifiers that adopted none hold no third of the stake.
+- On real machines, one liar's floods and false credit exceeded 1.5 times p99. The simulator does not show that.
+- The feed's test covers a kill, but not a copy on another machine. An uploader that reopens the output for each part may hide an incomplete copy.
+- Twice, on real processes, an observer did not backfill the blocks below an accepted loss within 75 s. [A plausible cause](bug-anchor-of-an-ended-epoch.md) is fixed.
+- A state sync at 4 Mbit/s with few sources is still replaced a few times. On real processes, six runs took 12 to 58 s.
+- A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
+- A half-connected sequencer may cancel the allowance for slow syncs.
+- Seen once each on real processes, and not traced: a status that said the log had stopped while payments committed with syncs of 600 ms, and a just-revoked signer's relayed envelope that stayed `pending` for 10 s.
+  A node that was paused during a state sync and a restore repeated the sync every second.
 
-**Restores**
+### Limits by design
 
-- If a restore drops a change of over two thirds of the stake's keys, a running package's payments stay `pending`.
-- The child of a `fork` misses a restore if a parent's thread held the headers' lock.
-- If the restored log makes its own epoch change, a running package's first lookup can answer instead of raising `LogDiverged`. Seen on real processes.
-- A gateway that starts before the first new block, beside a node that still runs the replaced log, stops with `log_changed`. Seen on real processes.
-- A verifier that has stopped on a replaced certificate stops the cluster again if it is restarted without an empty disk.
-- If an epoch changed above an archive's hole, `recover` needs two rounds of its advice. Seen on real processes. If the archive starts above the backup, `restore` may refuse the advised `--last-height`.
-- Twice, an observer did not backfill the blocks below an accepted loss within 75 s, although a peer held them. Seen on real processes; the cause is unknown.
-- After a recovery, replacing the only sequencer stalls writes for about 1 s. Seen on real processes. Above 100 nodes that may exceed 5 s.
-- No command audits only the retained blocks of a pruned backup.
-
-**Payments and reads**
+These break no promise, and the manual states them.
 
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
-- The cost of signed freshness rounds for packages' reads is not measured.
-- A lying sequencer can include an operation that honest ones withhold for a missing permission. It is then `rejected`.
-- A gateway that reaches only a lying sequencer that refuses every envelope stays ready.
-- While the gateway is down, a package with node URLs of 0.2.0 raises `RequestError` instead of `UnavailableError`. Seen on real processes.
-- A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. A submission's `pending` does not name the awaited node.
-- `verify` and `renew` refuse a document over 32 MiB, which a lookup of many receipts may exceed.
-- A token of 0.1.0 is still sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
-- The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit.
-
-**Nodes and tools**
-
-- The log stops if verifiers that the quorum needs have syncs of over 1 s, those with a third of the stake do not, and a live sequencer lies or runs 0.2.0.
-- A state sync at 4 Mbit/s can restart repeatedly: 2 of 5 runs on real processes had not finished after 50 s.
-- After a pause of 6 s during a replay, a needed verifier resumed payments in 4.2, 4.6 and 5.4 s (`IS_PAUSED=1` in `stress/lost_announced_reply_blocks_replay`). 0.2.0 took at most 4.9 s.
-  A cut of only the links between verifiers holds a catch-up for up to 10 s, and a report that is lost in a reconnection waits 8 to 30 s.
-- A gateway's metric `attestlog_problem{kind="node_report"}` is always 0. Seen on real processes.
-- During an upgrade, nodes of 0.2.0 log a warning for each message that they do not know.
-- A download on a slow link from peers with under a third of the stake, or from 0.2.0, is still hedged and times out after 10 s.
-- A node that cannot seal grew by 3 MB/s at 90,000 transfers/s, and had not levelled off after 100 s. Seen on real processes.
-- With one archive, `history_at_risk` shows where snapshots are rarer than `retention`.
-- The feed cannot see a program that copies and later deletes its output on another machine, or across a kill of the feed.
-- One linked group that takes the database over 15 s stops the sink. With `--from now` and no writable, persistent `--dir`, or after a failover to a logical replica, a restart begins at the new present.
-- Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it.
+- If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
+- Blocks below a gap that precede a recovery, or have protocol version 2, stay hidden while a member is down.
+- No command audits only the retained blocks of a pruned backup.
+- A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
+- Each liar that is asked can cost a download 500 ms.
+- Growing from 31 to 100 verifiers stalled payments for 6 s when each voter shared its one core with two new nodes.
 
 ### Fixes left to try
+
+All but the last need a new message, format or ledger rule.
 
 | Bug | Fix |
 | --- | --- |
 | A faulty sequencer replaces a signed block | A handover that every verifier checks. Two attempts failed ([journal](bug-signed-block-without-a-reporter.md)). |
 | A disk of a replaced log is confirmed | A proof of two consecutive headers with each stated range of replaced times |
-| A liar's replaced certificate stops a recovered cluster | A vote that skips views, or the number of recoveries in votes |
-| A new client reads old blocks of a replaced log | A hash path from the fresh head to each old block |
+| A replaced certificate stops a recovered cluster | A vote that skips views, or the number of recoveries in votes |
+| A package misses a restore, or believes a gateway's replaced blocks | Signed pauses that gateways relay, and a block hash in freshness statements |
 | A third of an ended epoch denies a hold | Merkle proofs of absence |
-| 500 for unread replies | Reserving a reply's upper bound at admission |
+| A liar includes an operation without its permission | A rule for votes |
 | Holds stay open for over 10 s | Refusing a hold whose deadline already has 10 s of releases |
-| A liar spends a rebooted verifier's step budget | Adopting the budget again from later replies |
-| Liars get consecutive turns in a download | Taking every second turn from the secret order |
+| An archive lacks its last epoch's proof | Writing the proofs before the segment |
 
 ## Unmet targets
 
@@ -124,7 +126,8 @@ Each is read from the code unless it says otherwise.
 | Local cluster: p99 24 ms at 25,000/s, 100 ms at 300,000/s | 27 ms (4fc387a: 21 to 30); 120 to 155 ms (75 to 398) | Not isolated. A stream adds a hop and a second signature check. |
 | 2 cores and 500 submitters: the rate of 0.1.0 | 9.0, 8.3, 10.9 against 10.8, 9.4, 5.6 thousand/s | The medians differ by 4%, within the noise. |
 | A much smaller intake | 6,293 lines at `ef3ff86` against 6,440, and more rules since. The router fell from 1,215 to 535. | Streams and credits grew the sequencer's side, and reports the reputation. |
-| Fresh reads: p99 15 ms | 22 to over 100 ms, like 4fc387a | Not worked on. |
+| Fresh reads: p99 15 ms | 22 to over 100 ms, like 4fc387a | Not worked on. The cost of signed rounds for packages' reads is not measured. |
+| Within twice the hardware's limit | 3 to 13 times in latency and 4 to 6 times in rate, on one machine | [where-the-time-goes.md](where-the-time-goes.md) |
 | The other rows of latency and highest rate, and the peers | Not measured with this intake | Only the trace of a payment's stages is built. |
 
 The rows on one liar and on packet loss precede commit `93a013a`. Later commits change short terms, credits and copies.
@@ -171,7 +174,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The members' statements, not a ledger rule, keep an epoch from losing history or reusing a retired key. No block can show either.
 - The ledger does not check currencies. Clients and the gateway do.
 - Old command binaries pay nothing, but say that no sequencer was accepting envelopes, instead of naming their version.
-- The key filter and the remembered ids have no checksum, and execution does not check those of the indexes. Damaged memory can make one node miss an id or panic. Read from the code.
+- Execution does not check the indexes' checksums, so damaged memory can make one node panic. Read from the code.
 - A sink table that fell behind retention cannot continue.
 
 ## Stored proofs
@@ -188,14 +191,12 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - [restored-checks.md](restored-checks.md) has the checks that remain intermittent or show less than they claim: the flood of empty frames on a starved machine,
   unresolved transfers after a divergence, and old retries on a long log.
 - `test_intake.py` allows copies of half of the envelopes in CI, and none with idle cores. The simulator asserts none.
-- A second reader found these weaker than at ba072926. `operator/released_node_stops_restored_cluster` first waits until the nodes know of the recovery. The simulated late payment
-  goes through the new submitter, so one of 0.2.0 has no test. Most clock tests run only protocol version 3. Two tests of replaced logs repeat a read until it is right.
-  The expected failure in `reply_budget.rs` bypasses the admission, where its fix would be.
+- `operator/released_node_stops_restored_cluster` first waits until the nodes know of the recovery. The time before that has only a unit test.
 - The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batch was partial, and the large model checks last ran at `ef3ff86`.
-- The expected failures `connectors/replaced_epoch_stops_new_clients` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
+- The expected failures `stress/k45_repeated_block_replies_stop_slow_network` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 
 ## Not built
