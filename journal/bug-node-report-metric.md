@@ -6,6 +6,6 @@
 
 **Fix.** The gateway reads its own status every 5 s, and keeps those problems for the metric. The alert `AttestlogProblem` excludes the kind, because each node raises its own.
 
-**Cost.** Two queries every 5 s, and one to each node while the log is stopped. The rules of 0.3.0 repeat a sequencer's alert for each gateway.
+**Cost.** Two queries every 5 s, and one to each node while the log is stopped. The earlier rules repeat a sequencer's alert for each gateway.
 
 **Test.** `test_lost_quorum_names_the_verifiers_and_the_stake` in `tests/test_health.py`.

@@ -15,4 +15,4 @@ proof, is encoded in parts of 16 KiB as the client reads. A retry of old ids has
 
 **Cost.** Such a reply is encoded twice, the second time at low priority, and has chunked encoding.
 
-**Tests.** `tests/test_unread_replies.py`, which got the 500 from 0.3.0 and also fails without the 429, and `crates/api/src/reply_budget.rs`.
+**Tests.** `tests/test_unread_replies.py`, which got the 500 from fa96976b and also fails without the 429, and `crates/api/src/reply_budget.rs`.
