@@ -16,7 +16,7 @@ That verdict lasts 200 ms, since verifiers may still be fetching a recovery's la
 **Failed attempt.** A package first checked a gateway's blocks and epoch proofs too. One paused fallback node then made every old lookup through a healthy gateway take 1.26 s instead of 4 ms,
 and `pending` with a timeout of 1 s, as the independent test of this fix showed.
 
-**Cost.** Two queries to each verifier, or to each node URL of a package, every 5 s while old blocks are read. The first such read after 10 s waits for them, at most 1 s, or 500 ms in a package.
+**Cost.** Two queries to each verifier, or to each node URL of a package, every 5 s while old blocks are read. The first such read after 10 s waits for them, at most 1 s, or 400 ms in a package.
 
 **What remains.** The node is believed if no verdict arrives within 1 s, which a client cannot tell from a stopped log. Its blocks are also accepted if it lies about its head and no pause is known: 0.2.0 recovered the log,
 the replaced log was dated ahead, or a package has no other node's URL. A package also believes a lying gateway.

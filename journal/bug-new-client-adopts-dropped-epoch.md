@@ -12,7 +12,7 @@ that the proof keeps contradicts it, or if a quorum's commit heights are below i
 **Cost.** One connection to each verifier when a process learns an old epoch, and up to 2 s if over two thirds of the stake are silent. While the log is stopped, a package waits up to 1 s, once, for a silent server.
 
 **Failed attempt.** A package first waited for every other server. Beside a silent one, a new client with a timeout of 2 s got no answer (`cli/tests/faulty_replies`). Now a recent certified head of the new
-epoch ends the wait, and a server that has just timed out is not asked.
+epoch ends the wait, and a server that has timed out in the last 2 s is not asked. That mark first lasted until the server's next success, so one timeout disabled the checks for good.
 
 **What remains.** Without a verdict the proof is adopted, because a read with a minimum height must work while the verifiers are down. If the dropped change replaced most keys, the restore looks
 like a second history by retired keys. A `Reader` then stops with `LogChanged` and stores nothing, and a package relies on its check of the node's head.

@@ -11,6 +11,9 @@ A page with a successor must end after one of its proven entries. A page whose c
 
 A tester then found that the page of a verifier with a longer retention was discarded. It is now merged if it arrives within a fifth of the timeout.
 
+**Failed attempt.** If every observer lies while that verifier is silent, an entry is still omitted. Requiring each verifier's page fixes that, but then one silent verifier fails the history
+(`history_of_a_pruned_period_does_not_wait_for_a_silent_verifier`). The reader cannot tell the two cases apart without scanning the blocks.
+
 **Cost.** While an observer that may hold the period is down, a gateway answers 503 for that period and names it. Before, it answered from the others.
 Accepting two equal pages instead would still be wrong with two faulty observers, and would not help a cluster with two. A scan of the blocks would prove completeness, but reads months of them for one page.
 

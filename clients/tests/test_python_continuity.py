@@ -256,13 +256,24 @@ def test_node_that_cannot_decode_a_signed_round_is_unavailable(start_server):
         create_client(start_server(503, confirm_epoch=None), nodes=[node], timeout=2).read_head()
 
 
+def start_recovered_node(start_server, log):
+    """The node states the pause before the last block of `log`."""
+    pause_us = struct.pack("<QQ", log.headers[-2].timestamp_us + 1, log.headers[-1].timestamp_us - 1)
+    # All fields are empty but `replaced_times_us` and `latest_protocol_version`.
+    holdings = encode_answer("Holdings", bytes(50) + encode_list([pause_us]) + bytes(5))
+    node = start_server(get_reply=lambda request: holdings if request.query == "Holdings" else log.get_reply(request))
+    node.status_reply = encode_answer("Status", bytes(17) + struct.pack("<H", 3) + bytes(48))
+    return node
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="known issue")
 def test_new_client_refuses_a_replaced_block_from_a_lying_gateway(start_server):
     log = MockLog(1, 1)
     gateway = start_server(get_reply=log.copy_prefix(2).get_reply)
     log.restore_height(1)
+    log.times_us = itertools.count(next(log.times_us) + LONG_PAUSE_US)
     log.append_blocks(1)
-    client = create_client(gateway, nodes=[start_server(get_reply=log.get_reply)])
+    client = create_client(gateway, nodes=[start_recovered_node(start_server, log)])
     assert client.read_block(2).header.timestamp_us == log.headers[2].timestamp_us
 
 

@@ -23,7 +23,7 @@ use crate::get_cluster_time_us;
 /// The other servers may be down, so a call goes on without their verdict after this time.
 pub(super) const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Shorter, because reads of a live log wait for it too.
-const HOLDINGS_TIMEOUT: Duration = Duration::from_millis(500);
+const HOLDINGS_TIMEOUT: Duration = Duration::from_millis(400);
 /// No connection shows that a server has restarted.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -30,6 +30,8 @@ use super::{
 
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// It must end by itself, because a demoted server gets no attempt while another one answers.
+const SILENCE_DURATION: Duration = Duration::from_secs(2);
 const MAX_RETRY_AFTER_SECONDS: u64 = 60;
 /// Below the idle timeouts of common load balancers.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -65,11 +67,15 @@ pub(super) struct Health {
     /// The calls that shared a request all report its failure. Until this time, those count as one.
     repeat_time: Option<Instant>,
     failure_count: u32,
-    /// Whether its last attempt reached the timeout.
-    is_silent: bool,
+    /// When its last attempt reached the timeout.
+    timeout_time: Option<Instant>,
 }
 
 impl Health {
+    fn is_silent(&self, now: Instant) -> bool {
+        self.timeout_time.is_some_and(|time| now < time + SILENCE_DURATION)
+    }
+
     fn record_call_failure(&mut self, now: Instant) {
         self.call_failure_time.get_or_insert(now);
     }
@@ -207,7 +213,7 @@ impl Server {
 
     /// A check of another server's reply does not wait for such a server, or a call would pay twice for it.
     pub fn is_silent(&self) -> bool {
-        self.get_health().is_silent
+        self.get_health().is_silent(Instant::now())
     }
 
     pub fn get_health(&self) -> Health {
@@ -221,7 +227,7 @@ impl Server {
 
     pub fn record_success(&self) {
         let mut health = self.health.lock().expect("no holder panics");
-        health.is_silent = false;
+        health.timeout_time = None;
         (health.failure_count, health.call_failure_time, health.success_time) =
             (0, None, Some(Instant::now()));
     }
@@ -234,7 +240,7 @@ impl Server {
     pub fn record_failure(&self, error: &ServerError) -> String {
         let (now, description) = (Instant::now(), format!("{}: {error}", self.url));
         let mut health = self.health.lock().expect("no holder panics");
-        health.is_silent = matches!(error, ServerError::Timeout);
+        health.timeout_time = matches!(error, ServerError::Timeout).then_some(now);
         let is_repeated = health.repeat_time.is_some_and(|time| now < time);
         if !is_repeated {
             let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << health.failure_count.min(8)));
@@ -284,6 +290,13 @@ fn describe_transport_error(error: &(dyn Error + 'static)) -> ServerError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn server_counts_as_silent_only_shortly_after_its_timeout() {
+        let now = Instant::now();
+        let health = Health { timeout_time: Some(now), ..Health::default() };
+        assert!(health.is_silent(now) && !health.is_silent(now + Duration::from_secs(5)));
+    }
 
     #[test]
     fn success_of_another_server_demotes_and_a_later_timeout_does_not_undo_it() {
