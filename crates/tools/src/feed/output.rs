@@ -182,28 +182,44 @@ impl FeedFile {
         // Keeps the queue short, and dates each event.
         self.reader_watch.detect_incomplete_copy()?;
         if !new_lines.is_empty() {
-            (self.cursor.pending, self.cursor.time_us) = (end_position, get_unix_time_us());
-            self.write_cursor()?;
-            if let Err(error) = self.file.write_all(&new_lines) {
-                self.record_partial_write()?;
-                return Err(error).with_context(|| format!("cannot write {}", self.path.display()));
-            }
-            self.length += new_lines.len() as u64;
-            let metadata = self.file.metadata()?;
-            if metadata.nlink() == 0 || metadata.len() < self.length {
-                // The lines that the truncation dropped must precede these.
-                if metadata.len() == new_lines.len() as u64 {
-                    self.file.set_len(0)?;
-                }
-                self.cursor.pending = self.cursor.written;
+            self.write_lines(&new_lines, end_position)?;
+            if !self.confirm_write(new_lines.len() as u64)? {
                 return Ok(false);
             }
-            self.cursor.written = end_position;
         }
         self.record_block(last_block);
         self.poll_sync()?;
         self.write_cursor()?;
         Ok(true)
+    }
+
+    pub(super) fn write_lines(&mut self, lines: &[u8], end_position: u64) -> Result<()> {
+        (self.cursor.pending, self.cursor.time_us) = (end_position, get_unix_time_us());
+        self.write_cursor()?;
+        if let Err(error) = self.file.write_all(lines) {
+            self.record_partial_write()?;
+            return Err(error).with_context(|| format!("cannot write {}", self.path.display()));
+        }
+        self.length += lines.len() as u64;
+        Ok(())
+    }
+
+    /// Returns `false` if a deletion or a truncation has raced with the last write, of `byte_count` bytes.
+    pub(super) fn confirm_write(&mut self, byte_count: u64) -> Result<bool> {
+        let metadata = self.file.metadata()?;
+        if metadata.nlink() > 0 && metadata.len() >= self.length {
+            self.cursor.written = self.cursor.pending;
+            return Ok(true);
+        }
+        // The lines that the truncation dropped must precede these.
+        if metadata.len() == byte_count {
+            self.file.set_len(0)?;
+        }
+        // A write from before the truncation stays pending, because the copy may have it.
+        if metadata.nlink() == 0 || metadata.len() > 0 {
+            self.cursor.pending = self.cursor.written;
+        }
+        Ok(false)
     }
 
     fn is_rotated(&self) -> bool {

@@ -248,6 +248,24 @@ fn deletion_stops_a_running_feed_only_if_a_reader_missed_a_write() {
     }
 }
 
+#[test]
+fn truncation_directly_after_a_write_continues_after_its_copy() {
+    for (written_position, has_write) in [(0, true), (2, true), (2, false)] {
+        let (fixture, lines) = (Fixture::new(), format_lines(written_position..4));
+        let mut file = fixture.run_feed(written_position).unwrap();
+        let copy_output = || fs::copy(&fixture.path, fixture.directory.path().join("rotated")).unwrap();
+        (!has_write).then(copy_output);
+        file.write_lines(lines.as_bytes(), 4).unwrap();
+        has_write.then(copy_output);
+        fs::write(&fixture.path, "").unwrap();
+        assert!(!file.confirm_write(lines.len() as u64).unwrap());
+        file.sync_files().unwrap();
+        drop(file);
+        let first_position = if has_write { 4 } else { written_position };
+        assert_eq!(fixture.finish_feed(), format_lines(first_position..END_POSITION));
+    }
+}
+
 /// A known issue. The cursor is the same as after a whole read and a deletion while the feed was down.
 #[test]
 #[should_panic(expected = "the feed skipped positions 2 and 3")]
