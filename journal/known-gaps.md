@@ -72,6 +72,8 @@ Each test is marked as expected to fail.
 
 The later sections have more, on the 5 s bound, time, the intake and stored proofs. Each is read from the code unless it says otherwise.
 
+- A node that was paused during a restore answers direct reads from its replaced blocks until it reaches a peer: for 0.1 s in 2 of 7 runs on real processes.
+  It cannot know of the restore before, so `docs/promises.md` no longer says "never". Default reads are confirmed by a quorum.
 - The check of a replaced lock also misses a verifier whose state cannot be loaded, or that holds a third of the stake.
 - A liar's step budget also stays if the honest verifiers that adopted none hold no third of the stake.
 - On real machines, one liar's floods and false credit exceeded 1.5 times p99. The simulator does not show that.
@@ -80,6 +82,7 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - A state sync at 4 Mbit/s with few sources is still replaced a few times. On real processes, six runs took 12 to 58 s.
 - A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
 - A half-connected sequencer may cancel the allowance for slow syncs.
+- Concurrent lookups of expired ids in a package each read the head. A long database lock can raise the sink's timeouts to 16 minutes.
 - Seen once each on real processes, and not traced: a status that said the log had stopped while payments committed with syncs of 600 ms, and a just-revoked signer's relayed envelope that stayed `pending` for 10 s.
   A node that was paused during a state sync and a restore repeated the sync every second.
 
@@ -89,6 +92,7 @@ These break no promise, and the manual states them.
 
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
+- With half of the verifiers paused, a tool's read with `min_height` takes 1 to 2 s longer, since it waits for a verdict on old blocks.
 - Blocks below a gap that precede a recovery, or have protocol version 2, stay hidden while a member is down.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
