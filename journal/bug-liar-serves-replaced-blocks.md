@@ -1,6 +1,6 @@
 # A node that hid its head served blocks of a replaced log
 
-**Found by** the tester of [the fix for nodes that missed a restore](bug-node-that-missed-a-restore.md).
+**Found by** the independent test of [the fix for nodes that missed a restore](bug-node-that-missed-a-restore.md).
 
 **Symptom.** A node that showed the current head, or none, gave a new client a dropped payment's receipt. A gateway that started before the first new block served an honest stale node's balances,
 and then stopped with `log_changed`.

@@ -1,6 +1,6 @@
 # A new client adopted an epoch that a restore had dropped
 
-**Found by** the tester of [the fix for running gateways](bug-dropped-epoch-proof-stops-gateway.md).
+**Found by** the independent test of [the fix for running gateways](bug-dropped-epoch-proof-stops-gateway.md).
 
 **Symptom.** Beside an observer on its earlier disk, a starting gateway or tool stored the dropped epoch's proof and then refused everything. A new package called a dropped payment `committed`.
 

@@ -44,4 +44,23 @@ After 8 s, three sequencers and verifiers with 33 of the 100 stake, the largest 
 
 The overload's ranges overlap; cf09303's first run had the busiest host. The failed reads are the bug of one crashed verifier with a large stake.
 
+## The final code
+
+cf09303 and f0d8f144 ran the same loads alternately, except that the healthy run and the overload shared a cluster, and `--drain-timeout` was 10 s with faults.
+**The host was busy, and became calmer from run to run**, which favors f0d8f144: the cores waited for it 1,841, 979 and 321 s with cf09303, and 1,166, 446 and 69 s with f0d8f144.
+So the rates and latencies show neither a cost nor a gain. With faults, no transfer expired or stayed unresolved, and `audit --replay` passed in every run.
+
+| Run | Figure | cf09303 | f0d8f144 |
+| --- | --- | --- | --- |
+| Healthy | p50; p99 | 63, 159, 91; 138, 606, 397 | 123, 70, 31; 234, 151, 48 |
+| Overload | Final, thousands/s (millions unresolved 30 s later) | 179 (2.9), 238 (0.5), 287 (0) | 223 (1.2), 263 (0), 353 (0) |
+| SIGKILL | Slowest payment | 2,021; 839; 223 | 242, 294, 289 |
+| | Slowest read (failed reads) | 10,330 (15,653); 10,985 (60,826); 15,573 (301,821) | 210, 321, 305 (none) |
+| SIGSTOP | Slowest payment | 2,230; 1,966; 505 | 1,083; 564; 488 |
+| | Slowest read | 5,067; 1,117; 83 | 392, 285, 290 |
+| SIGKILL, blocks of 200 ms | Slowest payment | 1,276; 561; 446 | 501, 479, 311 |
+| | Slowest read (failed reads) | 8,258 (none); 15,139 (285,131); 17,187 (399,922) | 257, 194, 179 (none) |
+| SIGSTOP, blocks of 200 ms | Slowest payment | 1,539; 1,124; 1,027 | 2,738; 1,197; 1,045 |
+| | Slowest read | 570, 46, 49 | 3,611; 75; 49 |
+
 An earlier comparison, of 1442039 on 4 verifiers, showed nothing: the virtual cores waited three times as long as they ran, and both builds had a p50 near 200 ms.

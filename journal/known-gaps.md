@@ -24,7 +24,8 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | After a restore, a node on its earlier disk can serve replaced blocks or a dropped epoch to a new client that no other node answers within 1 s. Stop that node, and delete `epochs.bin`. | `crates/client/tests/mock_cluster/restored_log.rs` |
-| After a restore, a lying gateway can serve a new package replaced blocks. So can a lying node, if 0.2.0 recovered the log or the replaced log was dated ahead. | `clients/tests/test_python_continuity.py` |
+| After a restore, a lying gateway can serve a new package replaced blocks. So can a lying node, if 0.2.0 recovered the log, the replaced log was dated ahead, or the package has no other node's URL. | `clients/tests/test_python_continuity.py`, `crates/client/tests/mock_cluster/restored_log.rs` |
+| A lying server can answer a package's fresh read from a replaced log that is dated up to 10 s ahead of the restored one. | `clients/tests/test_python_continuity.py` |
 | A package misses a restore if its follower's last position is pruned, or if the holder of the lost height is down. | `clients/tests/test_python_continuity.py` |
 | A disk or archive of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if every node that knew of the recovery is gone. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
@@ -39,11 +40,11 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | After a restore, a node that returns on its earlier disk stops the cluster if it lies, if it runs 0.2.0 and returns within 4 s, or if its lock is within 2 views and 64 blocks of the new log. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs`, `crates/driver/src/driver/replaced_logs.rs`, `crates/driver/src/driver/replaced_lock.rs` |
-| The log stops if needed verifiers have syncs of 2 s, those with a third of the stake do not, and a sequencer lies or runs 0.2.0, or a verifier withholds its votes. | `crates/simulator/tests/simulator/slow_links.rs` |
+| The log stops if needed verifiers have syncs of over 1 s, those with a third of the stake do not, and a sequencer lies or runs 0.2.0, or a verifier withholds its votes. | `crates/simulator/tests/simulator/slow_links.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
 | Three liars stop the log for 5.1 s if the fourth sequencer has only just stopped equivocating. | `crates/simulator/tests/simulator/random.rs` |
 | An overload leaves only a part of the capacity if the nodes are 7 or more times slower than the reference, or the network far slower than the processors. | `crates/simulator/tests/simulator/overload.rs` |
-| On links of 20 Mbit/s, a burst delays later payments by 15 s or more. | `stress/k45_repeated_block_replies_stop_slow_network` |
+| On links of 20 Mbit/s, a burst delays later payments by 5 to 20 s. | `stress/k45_repeated_block_replies_stop_slow_network` |
 | Writes stall for over 5 s if the last sequencer needs a state sync, and for over 10 s if every node is killed and must replay a long log. | `stress/k54_last_sequencer_needs_state_sync`, `stress/k53_long_replay_delays_restart` |
 | A cut of only the links between verifiers holds a catch-up for up to 10 s, and a large report that is lost in a reconnection waits 8 to 30 s. | `crates/consensus/tests/scenarios/catch_up.rs`, `crates/consensus/src/core/overdue/pacing.rs` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
@@ -72,8 +73,8 @@ Each test is marked as expected to fail.
 
 The later sections have more, on the 5 s bound, time, the intake and stored proofs. Each is read from the code unless it says otherwise.
 
-- A node that was paused during a restore answers direct reads from its replaced blocks until it reaches a peer: for 0.1 s in 2 of 7 runs on real processes.
-  It cannot know of the restore before, so `docs/promises.md` no longer says "never". Default reads are confirmed by a quorum.
+- A node that was paused during a restore answers direct reads from its replaced blocks until it stops with `fork`: for 0.1 s in 2 of 7 runs on real processes.
+  A lagging one also publishes its buffered replaced blocks just before it stops.
 - The check of a replaced lock also misses a verifier whose state cannot be loaded, or that holds a third of the stake.
 - A liar's step budget also stays if the honest verifiers that adopted none hold no third of the stake.
 - On real machines, one liar's floods and false credit exceeded 1.5 times p99. The simulator does not show that.
@@ -82,16 +83,18 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - A state sync at 4 Mbit/s with few sources is still replaced a few times. On real processes, six runs took 12 to 58 s.
 - A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
 - A half-connected sequencer may cancel the allowance for slow syncs.
-- Concurrent lookups of expired ids in a package each read the head. A long database lock can raise the sink's timeouts to 16 minutes.
+- With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
+- A long database lock can raise the sink's timeouts to 16 minutes.
 - Seen once each on real processes, and not traced: a status that said the log had stopped while payments committed with syncs of 600 ms, and a just-revoked signer's relayed envelope that stayed `pending` for 10 s.
   A node that was paused during a state sync and a restore repeated the sync every second.
 
 ### Limits by design
 
-These break no promise, and the manual states them.
+These are documented limits or costs of a fix, and have no expected failure.
 
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
+- After 2 s without a call, a package's lookup takes 250 ms longer while another server is silent, or 0.7 s with only node URLs.
 - With half of the verifiers paused, a tool's read with `min_height` takes 1 to 2 s longer, since it waits for a verdict on old blocks.
 - Blocks below a gap that precede a recovery, or have protocol version 2, stay hidden while a member is down.
 - No command audits only the retained blocks of a pruned backup.
@@ -197,6 +200,11 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - `test_intake.py` allows copies of half of the envelopes in CI, and none with idle cores. The simulator asserts none.
 - `operator/released_node_stops_restored_cluster` first waits until the nodes know of the recovery. The time before that has only a unit test.
 - The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.
+- With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
+- `connectors/package_confirms_replaced_payment` tolerates a wrong `committed` for 30 s.
+- These expected failures show their bug, but a realistic fix would have to rewrite them: those in `overdue/pacing.rs`, `replaced_lock.rs`, `catch_up/lookups.rs` and `test_tools_sink_parts.py`,
+  the unlinked archive in `replaced_times.rs`, and the silent verifiers in `restored_log.rs`.
+- These tests were not seen failing without their fix: the unit tests of `fork_safe_lock.rs`, of the driver's replaced locks and logs, and of the paused replay. The directory lock of `renew` has no test.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batch was partial, and the large model checks last ran at `ef3ff86`.

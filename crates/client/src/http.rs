@@ -120,6 +120,8 @@ struct Shared {
     clock_start: OnceCell<()>,
     /// When a lookup last checked for a restore. It is locked during that check.
     lookup_check_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// The start and the `min_height` of the last check that let an absence count. It is locked during such a check.
+    absence_check: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
     gateways: ServerPool,
     nodes: ServerPool,
     /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.
@@ -211,6 +213,7 @@ impl Client {
             clock: ClusterClock::new(),
             clock_start: OnceCell::new(),
             lookup_check_time: Arc::default(),
+            absence_check: Default::default(),
             trust,
         };
         shared.trust.epoch_confirmer.set_servers(&shared.readers.servers);

@@ -269,14 +269,13 @@ impl Client {
             state.latest.is_some_and(|(_, time)| time.elapsed() >= MIN_PAUSE) || !state.unchecked.is_empty()
         });
         let is_expired = |report: &OutcomeReport| matches!(report.outcome, Outcome::Expired);
-        let client = self.clone().with_timeout(deadline.saturating_duration_since(Instant::now()));
         if !has_paused || reports.iter().all(|report| matches!(report.outcome, Outcome::Pending(_))) {
             return continuity.check_log_unchanged();
         }
         if !reports.iter().any(is_expired) {
             // The outcomes count without it.
             let _ = timeout_at(deadline, self.run_shared_check()).await;
-        } else if let Err(error) = client.read_head().await {
+        } else if let Err(error) = self.run_absence_check(deadline).await {
             for report in reports.iter_mut().filter(|report| is_expired(report)) {
                 let detail =
                     Some(format!("the id has no outcome, and the check for a restore failed: {error}"));
@@ -287,6 +286,21 @@ impl Client {
             }
         }
         continuity.check_log_unchanged()
+    }
+
+    /// Reads the head, unless a concurrent lookup has begun an equal read since this call, and that has succeeded.
+    async fn run_absence_check(&self, deadline: Instant) -> Result<(), String> {
+        let call_time = Instant::now();
+        let lock = timeout_at(deadline, self.shared.absence_check.lock()).await;
+        let mut last_check = lock.map_err(|_| "an earlier check has outlasted the timeout")?;
+        if last_check.is_some_and(|(time, min_height)| time > call_time && min_height == self.min_height) {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        let client = self.clone().with_timeout(deadline.saturating_duration_since(start_time));
+        client.read_head().await.map_err(|error| error.to_string())?;
+        *last_check = Some((start_time, self.min_height));
+        Ok(())
     }
 
     /// Reads the head, unless a concurrent or recent lookup has. Each would otherwise open its own connections.

@@ -228,6 +228,14 @@ async fn minority_that_states_a_false_pause_hides_no_block() {
     assert!(reader.read_finality(BlockSelector::Height(2)).await.is_ok());
 }
 
+/// A known issue: release 0.2.0 recovered the log, or the replaced log was dated ahead.
+#[tokio::test]
+#[should_panic(expected = "a replaced block was read")]
+async fn new_reader_refuses_a_replaced_block_from_a_liar_although_no_pause_is_stated() {
+    let (_timers, cluster) = (stop_timers(), start_with_stale_observer(9, true));
+    assert!(!is_replaced_block_read(&cluster).await, "a replaced block was read");
+}
+
 /// A known issue: to this reader, the case equals a stopped log, for which a minimum height must still be answered.
 #[tokio::test]
 #[should_panic(expected = "a replaced block was read")]

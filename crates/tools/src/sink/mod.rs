@@ -225,8 +225,10 @@ async fn open_table(
             }
             return Ok(cursor);
         }
+        let mut lost_start = None;
         if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
-            state.from = match (file.read_lost_start()?, state.from) {
+            lost_start = file.read_lost_start()?;
+            state.from = match (lost_start, state.from) {
                 // The record may be that of an earlier table with `--from now`.
                 (Some(position), Start::Oldest) => {
                     Start::Position(position.min(find_start(follower, Start::Oldest).await?.position))
@@ -234,7 +236,13 @@ async fn open_table(
                 (position, from) => position.map_or(from, Start::Position),
             };
         }
-        let position = start.insert(find_start(follower, state.from).await?).position;
+        let result = find_start(follower, state.from).await.map_err(|error| match lost_start {
+            Some(position) => error.context(format!(
+                "an earlier table began at position {position}; if this one is new, delete sink-starts/ in --dir"
+            )),
+            None => error,
+        });
+        let position = start.insert(result?).position;
         if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
             file.record_start(position).with_context(|| {
                 format!(

@@ -73,7 +73,7 @@ impl StartFile {
         }
         let Some((position, path)) = starts.into_iter().min() else { return Ok(None) };
         tracing::warn!(
-            "a failover may have lost the table; creating it again from position {position}, which {} records",
+            "a failover may have lost the table; creating it again, at the latest from position {position}, which {} records",
             path.display()
         );
         Ok(Some(position))
