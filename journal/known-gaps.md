@@ -82,6 +82,8 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - Twice, on real processes, an observer did not backfill the blocks below an accepted loss within 75 s. [A plausible cause](bug-anchor-of-an-ended-epoch.md) is fixed.
 - A state sync at 4 Mbit/s with few sources is still replaced a few times. On real processes, six runs took 12 to 58 s.
 - A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
+- [The last record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
+  One state download in it took 8.4 s for no known reason.
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
 - A long database lock can raise the sink's timeouts to 16 minutes.
