@@ -6,7 +6,8 @@ No check shows a lost, moved or repeated payment, and the record found no new bu
 Of 127 promises, 57 held in the records, 32 held in a probe, 1 was not recorded, and **37 are broken by a [known issue](../README.md#known-issues)**.
 Those 37 were assigned by reading that list: no record aims at their triggers.
 
-Two small fixes followed it: [the check of expired lookups](bug-expired-lookups-exhaust-descriptors.md) and [an error of the sink](bug-sink-advises-oldest-again.md). Neither has had an independent test.
+Three small fixes followed it: [the check of expired lookups](bug-expired-lookups-exhaust-descriptors.md), [an error of the sink](bug-sink-advises-oldest-again.md) and
+[a revoked signer's 403](bug-second-refusal-hides-revocation.md). None has had an independent test.
 
 ## Method
 
@@ -25,7 +26,7 @@ A run at fa96976b had relaxed five checks, and repeated one record. This run rev
 | A request that waits for a permission of the gateway's key | Yes, in `docs/payments.md`, but the exemption was too wide. | The 5 s count from the repair: 244 checks passed. |
 | A keyed id 4.3 s ahead is replaced, while another request pays it | Yes: `docs/time.md` puts the limit at 4 s. | Strict again: 341 passed. |
 | A package's call after a simulated day | No. It is plausibly an effect of the simulation. | Strict again: 36 passed. |
-| A just-revoked signer's envelope is `pending` for 10 s | **No**: `docs/http-api.md` says 403. It is in [known-gaps.md](known-gaps.md#without-a-test). | Strict again. It did not recur, and is still untraced. |
+| A just-revoked signer's envelope is `pending` for 10 s | **No**: `docs/http-api.md` says 403. | Strict again. It did not recur, and was [traced later](bug-second-refusal-hides-revocation.md). |
 | 10% of the blocks may share a multiple of the interval | The exception is, in `docs/protocol.md`, but not the 10%. | Not needed: 0 of 120. |
 | Censors restart before they count as honest (the repeat) | The injected censor never answers an envelope, so its credit does not return. That fits the delays, but was not traced. | Kept. A censor that turns honest without a restart is not covered. |
 

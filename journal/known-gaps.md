@@ -87,7 +87,7 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
 - A long database lock can raise the sink's timeouts to 16 minutes.
-- Seen once each on real processes, and not traced: a status that said the log had stopped while payments committed with syncs of 600 ms, and a just-revoked signer's relayed envelope that stayed `pending` for 10 s.
+- Seen on real processes, and not traced: a status once said that the log had stopped while payments committed with syncs of 600 ms.
   A node that was paused during a state sync and a restore repeated the sync every second.
 
 ### Limits by design
@@ -207,9 +207,12 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - These expected failures show their bug, but a realistic fix would have to rewrite them: those in `overdue/pacing.rs`, `replaced_lock.rs`, `catch_up/lookups.rs` and `test_tools_sink_parts.py`,
   the unlinked archive in `replaced_times.rs`, and the silent verifiers in `restored_log.rs`.
 - These tests were not seen failing without their fix: the unit tests of `fork_safe_lock.rs`, of the driver's replaced locks and logs, and of the paused replay. The directory lock of `renew` has no test.
+- The cases that need idle cores ran as a set at f0d8f144, on a loaded machine: 35 passed, 3 failed as expected, and `stress/window_collapses_after_disks_slow_down` had a payment of 6.9 s
+  at a load average of about 200. On idle cores it then passed twice, with 0.5 s. Their controls were not run as a set.
+- `record/old_dissent_quarantines_after_epoch` once saw no report of its dissent within 10 s, probably because the verifier had only just restarted. Its setup now repeats the dissent.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
-- Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batch was partial, and the large model checks last ran at `ef3ff86`.
+- Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batches were partial. The large model checks passed at `fa96976b`, and the signing rules have not changed since.
 - The expected failures `stress/k45_repeated_block_replies_stop_slow_network` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 

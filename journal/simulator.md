@@ -146,3 +146,6 @@ In 15011332, a sequencer whose execution always diverges also started a state sy
 | 30,000,000 | `499fe87` | 100,000, and 10,000 with `--epochs` | 2: lost requests of a state sync, an envelope that a sole sequencer skipped |
 | 32,000,000 | `96fca87` | 100,000, and 10,000 with `--epochs` | None |
 | 50,000,000 | `f5d03911`, with `--latest-protocol` | 30,300, and 6,050 with `--epochs` | 2: [an unloaded state](bug-unloaded-state-is-never-replaced.md), and seed 51002173, which is open. Its load is almost three times the capacity, and each activation has the weight of six blocks and expires after 600 ms. One is final 0.7 s after the load stops. |
+| 60,000,000 | `fa96976b`, with `--latest-protocol` | 12,400, and 3,100 with `--epochs` | 2: [a wrong check](bug-true-amnesia-counted-as-false.md), and seed 60013415, which is open: the only honest sequencer had just equivocated. |
+| 62,000,000 | `ff55e970`, the same | 27,600, and 2,800 with `--epochs` | None |
+| 64,000,000 | `f0d8f144`, the same | 38,400, and 3,800 with `--epochs` | None |

@@ -5,7 +5,7 @@ import os
 import time
 
 import record_support
-from case_support import IS_CONTROL, run_case, wait_until
+from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from record_support import build_transfer, create_cluster
 
 DISSENTER, SEQUENCERS = "verifier-0", ("sequencer-0", "sequencer-1")
@@ -27,17 +27,19 @@ def list_problem_kinds(cluster, name):
     return [problem["kind"] for problem in cluster.send_request(name, "/v1/status")[1].get("problems", [])]
 
 
+def cause_dissent(cluster):
+    cluster.submit_operations([build_transfer(cluster.generate_id(), code=77)])
+    return IS_CONTROL or poll_until(lambda: all(list_report_causes(cluster, name) for name in SEQUENCERS), 10)
+
+
 def find_faults():
     with create_cluster("--stakes=3,3,2,2") as cluster:
         cluster.start_all()
         faults = {} if IS_CONTROL else {"execution": {"source": "clock", "affects_plain_path": True, "code": 77}}
         (cluster.directory / "nodes" / DISSENTER / "faults.json").write_text(json.dumps(faults))
         restart_dissenter(cluster, os.environ["ATTESTLOG_FAULT_BIN"])
-        cluster.submit_operations([build_transfer(cluster.generate_id(), code=77)])
-        if not IS_CONTROL:
-            wait_until(
-                lambda: all(list_report_causes(cluster, name) for name in SEQUENCERS), 10, "the dissent is reported"
-            )
+        # A sequencer misses the dissent if the restarted verifier has not connected to it yet, so it is repeated.
+        wait_until(lambda: cause_dissent(cluster), 90, "the dissent is reported")
         restart_dissenter(cluster, record_support.BINARY)
         wait_until(
             lambda: not any(list_problem_kinds(cluster, name) for name in cluster.servers),

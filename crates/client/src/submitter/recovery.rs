@@ -134,6 +134,16 @@ impl LookupRequest {
         self.lookups.iter().filter_map(|lookup| lookup.request_id).collect()
     }
 
+    /// Adds the claims of refusals that came after an envelope's first. They count from the next request on.
+    pub(super) fn update_suspected_signers(
+        &mut self,
+        find_signer: impl Fn(RequestId) -> Option<SignerIndex>,
+    ) {
+        for lookup in &mut self.lookups {
+            lookup.suspected_signer = lookup.suspected_signer.or_else(|| find_signer(lookup.request_id?));
+        }
+    }
+
     /// Whether the caller must also read the latest final header, for `Now::final_timestamp_us`.
     pub fn needs_head(&self) -> bool {
         self.lookups.iter().any(|lookup| lookup.needs_head)

@@ -215,6 +215,15 @@ async fn signer_added_after_genesis_can_submit_and_others_cannot() {
 
 #[tokio::test]
 async fn proven_revocation_ends_a_submission_and_keeps_earlier_outcomes() {
+    check_revocation(Refusal::RevokedSigner).await;
+}
+
+#[tokio::test]
+async fn revocation_is_proven_also_after_another_refusal() {
+    check_revocation(Refusal::UnknownSigner).await;
+}
+
+async fn check_revocation(first_refusal: Refusal) {
     let cluster = MockCluster::start();
     let (reader, key) = (cluster.create_reader(), derive_test_key("late"));
     cluster.commit_operations(vec![Operation::new_add_signer(
@@ -228,8 +237,10 @@ async fn proven_revocation_ends_a_submission_and_keeps_earlier_outcomes() {
     assert_eq!(describe_outcomes(&submitter.submit(vec![earlier]).await.unwrap()), ["committed"]);
 
     cluster.commit_operations(vec![Operation::new_revoke_signer(generate_id(), 1)]);
-    cluster.set_submit_handler(FIRST_SEQUENCER, |_, request_id, _| {
-        vec![ServerMessage::Refused { request_id, refusal: Refusal::RevokedSigner }]
+    let first_refusal = parking_lot::Mutex::new(Some(first_refusal));
+    cluster.set_submit_handler(FIRST_SEQUENCER, move |_, request_id, _| {
+        let refusal = first_refusal.lock().take().unwrap_or(Refusal::RevokedSigner);
+        vec![ServerMessage::Refused { request_id, refusal }]
     });
     let outcomes = submitter.submit(vec![earlier, create_transfer(5)]).await.unwrap();
     assert!(
