@@ -7,7 +7,7 @@ Of 127 promises, 57 held in the records, 32 held in a probe, 1 was not recorded,
 Those 37 were assigned by reading that list: no record aims at their triggers.
 
 Three small fixes followed it: [the check of expired lookups](bug-expired-lookups-exhaust-descriptors.md), [an error of the sink](bug-sink-advises-oldest-again.md) and
-[a revoked signer's 403](bug-second-refusal-hides-revocation.md). None has had an independent test.
+[a revoked signer's 403](bug-second-refusal-hides-revocation.md). Their own independent test led to two corrections, which have had none.
 
 ## Method
 

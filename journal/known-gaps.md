@@ -84,6 +84,9 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
 - [The last record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
   One state download in it took 8.4 s for no known reason.
+- A node on a full disk still cannot start if `retention` frees too little. Seen once on real processes, with 22 MiB of segments; that a start needs 16 MiB for a journal file is the inferred cause. Enlarge the disk.
+  `storage/full_disk_prevents_start_with_retention` now fills a disk of 122 MiB instead of 90, so that enough can be pruned.
+- A package's concurrent lookups with `min_height` open one connection each. Seen on real processes.
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
 - A long database lock can raise the sink's timeouts to 16 minutes.

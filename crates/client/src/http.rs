@@ -41,8 +41,9 @@ mod submit;
 mod time;
 mod verifier;
 
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use attestlog_types::epoch::EpochChain;
@@ -120,8 +121,8 @@ struct Shared {
     clock_start: OnceCell<()>,
     /// When a lookup last checked for a restore. It is locked during that check.
     lookup_check_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
-    /// The start and the `min_height` of the last check that let an absence count. It is locked during such a check.
-    absence_check: tokio::sync::Mutex<Option<(Instant, Option<u64>)>>,
+    /// By `min_height`, the start of the last check that let an absence count. It is locked during such a check.
+    absence_checks: parking_lot::Mutex<HashMap<Option<u64>, Weak<tokio::sync::Mutex<Option<Instant>>>>>,
     gateways: ServerPool,
     nodes: ServerPool,
     /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.
@@ -213,7 +214,7 @@ impl Client {
             clock: ClusterClock::new(),
             clock_start: OnceCell::new(),
             lookup_check_time: Arc::default(),
-            absence_check: Default::default(),
+            absence_checks: Default::default(),
             trust,
         };
         shared.trust.epoch_confirmer.set_servers(&shared.readers.servers);

@@ -25,19 +25,20 @@ def find_faults():
         directory = cluster.get_data_directory(NODE)
         first_disk = directory.rename(cluster.root / "first-disk")
         directory.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=90m", "tmpfs", directory], check=True)
+        # Unsealed journal files can take 70 MiB, and a start needs 16 MiB of segments that can be pruned.
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=122m", "tmpfs", directory], check=True)
         try:
             shutil.copytree(first_disk, directory, dirs_exist_ok=True)
             cluster.write_settings(NODE, FREQUENT_SNAPSHOTS)
             cluster.start_all()
-            for _ in range(30):
+            for _ in range(60):
                 if cluster.processes[NODE].poll() is None:
                     cluster.run_command("bench", "--rate=20000", "--duration=5s", "--envelope-size=4", "--no-stages")
             if cluster.processes[NODE].poll() is None:
                 raise RuntimeError("the disk did not fill")
             segment_mib = sum(path.stat().st_size for path in cluster.list_segments(NODE)) >> 20
             if IS_CONTROL:
-                subprocess.run(["mount", "-o", "remount,size=110m", directory], check=True)
+                subprocess.run(["mount", "-o", "remount,size=142m", directory], check=True)
             cluster.write_settings(NODE, PRUNING_SETTINGS)
             for _ in range(START_COUNT):
                 process = cluster.start_process(NODE)

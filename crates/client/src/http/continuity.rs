@@ -291,15 +291,23 @@ impl Client {
     /// Reads the head, unless a concurrent lookup has begun an equal read since this call, and that has succeeded.
     async fn run_absence_check(&self, deadline: Instant) -> Result<(), String> {
         let call_time = Instant::now();
-        let lock = timeout_at(deadline, self.shared.absence_check.lock()).await;
+        let check = {
+            let mut checks = self.shared.absence_checks.lock();
+            checks.retain(|_, check| check.strong_count() > 0);
+            let entry = checks.entry(self.min_height).or_default();
+            let check = entry.upgrade().unwrap_or_default();
+            *entry = Arc::downgrade(&check);
+            check
+        };
+        let lock = timeout_at(deadline, check.lock()).await;
         let mut last_check = lock.map_err(|_| "an earlier check has outlasted the timeout")?;
-        if last_check.is_some_and(|(time, min_height)| time > call_time && min_height == self.min_height) {
+        if last_check.is_some_and(|time| time > call_time) {
             return Ok(());
         }
         let start_time = Instant::now();
         let client = self.clone().with_timeout(deadline.saturating_duration_since(start_time));
         client.read_head().await.map_err(|error| error.to_string())?;
-        *last_check = Some((start_time, self.min_height));
+        *last_check = Some(start_time);
         Ok(())
     }
 

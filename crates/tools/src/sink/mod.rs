@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use attestlog_client::BlockCursor;
+use attestlog_client::{BlockCursor, ReadError};
 use attestlog_types::Block;
 use clap::Args;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -237,10 +237,11 @@ async fn open_table(
             };
         }
         let result = find_start(follower, state.from).await.map_err(|error| match lost_start {
-            Some(position) => error.context(format!(
+            // An outage is a `ReadError`, and no reason to give up the recorded start.
+            Some(position) if !error.is::<ReadError>() => error.context(format!(
                 "an earlier table began at position {position}; if this one is new, delete sink-starts/ in --dir"
             )),
-            None => error,
+            _ => error,
         });
         let position = start.insert(result?).position;
         if let (Some(file), Start::Now | Start::Oldest) = (&start_file, state.from) {
