@@ -115,14 +115,16 @@ pub struct Client {
     min_height: Option<u64>,
 }
 
+type CheckTime = tokio::sync::Mutex<Option<Instant>>;
+
 struct Shared {
     trust: Arc<Trust>,
     clock: ClusterClock,
     clock_start: OnceCell<()>,
     /// When a lookup last checked for a restore. It is locked during that check.
-    lookup_check_time: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    lookup_check_time: Arc<CheckTime>,
     /// By `min_height`, the start of the last check that let an absence count. It is locked during such a check.
-    absence_checks: parking_lot::Mutex<HashMap<Option<u64>, Weak<tokio::sync::Mutex<Option<Instant>>>>>,
+    absence_checks: parking_lot::Mutex<HashMap<Option<u64>, Weak<CheckTime>>>,
     gateways: ServerPool,
     nodes: ServerPool,
     /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.

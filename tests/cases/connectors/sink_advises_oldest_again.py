@@ -22,7 +22,7 @@ from sink_restarts_from_now_after_failover import PORTS, run_postgres, start_ser
 REQUIREMENTS = ["root", "postgres"]
 
 
-def run_sink_into_new_server(name):
+def run_sink_into_new_server(name, start="oldest"):
     with tempfile.TemporaryDirectory() as directory:
         if os.geteuid() == 0:
             shutil.chown(directory, "postgres")
@@ -30,7 +30,7 @@ def run_sink_into_new_server(name):
         start_server(directory, name)
         try:
             url = f"postgresql://postgres@127.0.0.1:{PORTS[name]}/postgres"
-            return run_command("sink", "--once", "--from=oldest", f"--database={url}", check=False)
+            return run_command("sink", "--once", f"--from={start}", f"--database={url}", check=False)
         finally:
             run_postgres(directory, "pg_ctl", "stop", "-D", name, "-mimmediate", check=False)
 
@@ -43,11 +43,16 @@ def find_faults():
         enable_retention(names)
         run_command("bench", "--rate=1000", "--duration=8s")
         wait_for_pruning(status, names, height)
+        faults = []
         result = run_sink_into_new_server("primary")
         error = result.stderr.strip().rpartition("\n")[2]
-        return (
-            [f"`sink --from oldest` failed with: {error}"] if result.returncode and "sink-starts" not in error else []
-        )
+        if result.returncode and "delete sink-starts" not in error:
+            faults.append(f"`sink --from oldest` failed with: {error}")
+        run_command("cluster", "down")
+        result = run_sink_into_new_server("primary", "now")
+        if "delete sink-starts" in result.stderr:
+            faults.append(f"an outage gave the advice for a pruned start: {result.stderr.splitlines()[-1]}")
+        return faults
 
 
 if __name__ == "__main__":
