@@ -9,3 +9,6 @@
 **Cost.** Such a start archives without waiting for [the log to grow](bug-replaced-disk-fills-archive.md).
 
 **Tests.** The case `full_disk_prevents_start_with_retention`, and `start_on_a_full_disk_prunes_first`.
+
+**Open.** The start still fails if pruning frees less than one journal file, 16 MiB. `start_on_a_full_disk_needs_no_whole_journal_file` is expected to fail.
+Starting with a shorter file was rejected after reading the code: the writer extends that file, and the node stops again once the spare file's zeros or a new segment have taken the rest.

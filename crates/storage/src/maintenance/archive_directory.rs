@@ -219,7 +219,21 @@ impl ArchiveDirectory {
         Ok(())
     }
 
-    /// Records a durable copy of a segment of the log, and stores the epoch proofs up to it and the replaced times.
+    /// Must precede the copy of the blocks up to `last_height`, so that no crash leaves them without their epoch proofs.
+    /// Fails if the archive holds a block of another log.
+    pub fn prepare_copy(&self, context: &Context, last_height: u64) -> Result<()> {
+        self.compare_with_log(context)?;
+        if self.segments.ranges.last().is_some_and(|last| last.last_height > last_height) {
+            return Ok(());
+        }
+        // A restore can replace a later proof and leave every archived block valid.
+        let mut epochs = context.reader.get_epochs();
+        let proof_count = epochs.get_proofs(0).partition_point(|it| it.boundary.height <= last_height);
+        epochs.truncate_epochs(proof_count as u64);
+        replace_proofs(&self.directory, &epochs)
+    }
+
+    /// Records a durable copy of a segment of the log, and stores the replaced times.
     pub fn add_segment(&mut self, context: &Context, added: HeldRange) -> Result<()> {
         self.failures.remove(&added.get_heights().into_inner());
         let contains = |outer: &HeldRange, inner: &HeldRange| {
@@ -240,12 +254,6 @@ impl ArchiveDirectory {
         let _ = self.store_record(context);
         self.compare_with_log(context)?;
         if self.segments.ranges.last().is_some_and(|last| last.last_height == added.last_height) {
-            // A restore can replace a later proof and leave every archived block valid.
-            let mut epochs = context.reader.get_epochs();
-            let proof_count =
-                epochs.get_proofs(0).partition_point(|it| it.boundary.height <= added.last_height);
-            epochs.truncate_epochs(proof_count as u64);
-            replace_proofs(&self.directory, &epochs)?;
             let replaced_times = context.log.state.read().replaced_times.clone();
             replaced_times.write_file(&self.segments.directory, self.segments.cluster_id)?;
         }
@@ -265,6 +273,7 @@ impl ArchiveDirectory {
         if self.list_runs().iter().any(|run| run.first_height <= height && run.last_height >= last_height) {
             return Ok(last_height);
         }
+        self.prepare_copy(context, last_height)?;
         let mut writer = SegmentWriter::new(self.segments.directory.clone(), "tail", context.config.clone());
         for next_height in height + 1..=last_height {
             let Ok(block) = context.reader.read_block(next_height) else { return Ok(height) };

@@ -259,7 +259,7 @@ fn copy_section(
     cursor: Option<SectionCursor>,
 ) -> Result<Result<Option<(u64, SectionCursor)>>> {
     if cursor.is_none()
-        && let Err(error) = archive.compare_with_log(context)
+        && let Err(error) = archive.prepare_copy(context, segment.range.last_height)
     {
         return Ok(Err(error));
     }

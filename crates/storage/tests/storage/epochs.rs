@@ -48,9 +48,7 @@ fn retention_archive_receives_the_proofs() {
     assert_eq!(disk.open_archive("/archive").unwrap().get_epochs().get_proofs(0), proofs);
 }
 
-/// Known issue: see `journal/bug-archived-segment-precedes-its-proof.md`.
 #[test]
-#[should_panic(expected = "the archive lacks a proof")]
 fn crash_leaves_no_archived_segment_without_its_proofs() {
     let (template, proofs) = (create_pruning_disk(Some("/archive")), create_proofs(1));
     let mut store = template.open_store().unwrap();
