@@ -220,9 +220,13 @@ def test_lost_range_is_named_and_gates_a_wiped_node_until_it_is_accepted(pruned_
 
     # Only observer-0 had the blocks below the lost range.
     assert cluster.read_block(1, "verifier-0")["height"] == 1
-    problem = cluster.wait_for_problem("verifier-2", f"no reachable node holds heights {cluster.early_height + 1} to ")
-    heights = re.search(r"accept-loss --heights ([0-9-]+)", problem)[1]
-    description = f"no reachable node holds heights {heights.replace('-', ' to ')}"
+    # A node names a wider range until every peer has stated its holdings, whereas `compare` asks all of them.
+    pattern = rf"no reachable node holds heights {cluster.early_height + 1} to (\d+);"
+    description, last_height = wait_until(
+        lambda: re.search(pattern, cluster.try_command("compare").stderr), "compare names the lost range"
+    ).group(0, 1)
+    heights = f"{cluster.early_height + 1}-{last_height}"
+    assert f"accept-loss --heights {heights}`" in cluster.wait_for_problem("verifier-2", description)
     cluster.wait_for_problem("verifier-0", description)
     assert not cluster.fetch_status("verifier-2")["ready"] and not cluster.fetch_status("verifier-0")["history_safe"]
     comparison = cluster.try_command("compare", "--json")
@@ -235,6 +239,9 @@ def test_lost_range_is_named_and_gates_a_wiped_node_until_it_is_accepted(pruned_
     cluster.wait_for_field(["verifier-2"], "voting")
     cluster.wait_for_field(cluster.node_names, "history_safe")
     assert cluster.run_json("compare")["identical"]
+    # `history_safe` needs only a majority to hold each block, and a backup needs this node to.
+    wait_until(lambda: cluster.read_metric("verifier-0", "log_missing_blocks") == 0, "verifier-0 has backfilled")
     backup = cluster.run_json("backup", "verifier-0", "--output=after-loss")
-    assert backup["missing_ranges"] and backup["has_state"] and not backup["may_lack_final_entries"]
+    assert backup["missing_ranges"] == [[cluster.early_height + 1, int(last_height)]]
+    assert backup["has_state"] and not backup["may_lack_final_entries"]
     cluster.wipe_until(["verifier-1"], "voting")
