@@ -90,7 +90,11 @@ impl LocalLogs<'_> {
         });
         match survey {
             Ok((position, cluster)) => {
-                let archive = self.wait_for_log(path, timeout, |head| head.get_end_position() >= position)?;
+                // The genesis has position 0 too, but a copy needs a block, which a new cluster's disks may still lack.
+                let min_height = u64::from(cluster.is_some());
+                let is_current =
+                    |head: &Header| head.get_end_position() >= position && head.height >= min_height;
+                let archive = self.wait_for_log(path, timeout, is_current)?;
                 check_position(&archive.get_final_header(), position)?;
                 check_agreement(self.compare_logs(&archive, cluster.as_ref()))
             }
