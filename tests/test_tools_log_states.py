@@ -192,7 +192,11 @@ def test_feed_and_import_stop_if_their_blocks_were_pruned_meanwhile(tmp_path):
         assert "the same rows were imported" in payroll.run_refused_import()
         report = payroll.run_import("--batch=april")
         assert report["sent_count"] == 0 and "every row was committed" in report["notice"], report
-        assert "pruned" in payroll.run_refused_import("--batch=may")
+        assert "pruned" in (error := payroll.run_refused_import("--batch=may")) and "--pay-again" in error
+        cluster.run_command("cluster", "stop", "verifier-3")
+        error = payroll.run_refused_import("--batch=may")
+        assert "run the same command again" in error and "--pay-again" not in error
+        cluster.run_command("cluster", "up")
         assert payroll.read_paid_amount() == 140
         assert payroll.run_import("--batch=may", "--pay-again")["sent_count"] == 3
 

@@ -22,7 +22,7 @@ mod transfers;
 use std::path::PathBuf;
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use attestlog_client::{ReadError, Reader};
+use attestlog_client::Reader;
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_config::csv_input::ColumnArguments;
 use attestlog_types::{Hash, ResultCode};
@@ -37,7 +37,7 @@ use journal::{Heading, Journal, read_journal};
 use local_evidence::{ImportPaths, LocalEvidence};
 use name::NameArgument;
 use progress::Progress;
-use queries::AccountTable;
+use queries::{AccountTable, is_outage};
 use record::BatchStore;
 use repeats::{Refusal, RepeatCheck};
 use totals::Expectations;
@@ -267,11 +267,9 @@ impl ImportArguments {
 
 /// Any of an import's reads can fail while the log is stopped.
 fn add_retry_advice(error: Error) -> Error {
-    let is_temporary = matches!(
-        error.downcast_ref(),
-        Some(
-            ReadError::Timeout(_) | ReadError::Node { .. } | ReadError::Unconfirmed | ReadError::NotFresh(_)
-        )
-    );
-    if is_temporary { error.context("the import is unfinished; run the same command again") } else { error }
+    if is_outage(&error) {
+        error.context("the import is unfinished; run the same command again")
+    } else {
+        error
+    }
 }

@@ -11,6 +11,7 @@ use futures_util::stream::{self, StreamExt};
 use super::batch::{Batch, BatchName, Lease, PaymentKey, get_payment_key};
 use super::input::InputRow;
 use super::lease_scan::scan_lease;
+use super::queries::is_outage;
 use super::record::BatchHistory;
 use crate::output::create_progress_bar;
 
@@ -42,6 +43,11 @@ impl RepeatedRows {
     /// Returns whether `lines` has every repeated row.
     pub fn is_complete(&self) -> bool {
         self.failure.is_none()
+    }
+
+    /// Returns whether only nodes that did not answer caused the refusal.
+    pub fn is_due_to_outage(&self) -> bool {
+        self.lines.is_empty() && self.failure.as_ref().is_some_and(is_outage)
     }
 }
 

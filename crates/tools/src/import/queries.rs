@@ -56,6 +56,20 @@ pub fn is_pruned(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: true, .. }))
 }
 
+/// Returns whether a read failed with `error` because nodes did not answer, so that it may succeed later.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(
+            ReadError::Timeout(_)
+                | ReadError::Node { .. }
+                | ReadError::Unconfirmed
+                | ReadError::NotFresh(_)
+                | ReadError::Pruned { is_permanent: false, .. }
+        )
+    )
+}
+
 pub enum IdState {
     Logged(Receipt),
     /// The id has no outcome yet.

@@ -120,6 +120,14 @@ impl<'a> RepeatCheck<'a> {
             tracing::warn!("{repeats}; --pay-again pays them again");
             return Ok(());
         }
+        // The advice below would skip a comparison that is still possible.
+        if repeats.is_due_to_outage() {
+            let message = format!(
+                "nothing more was sent: {repeats}. A node that did not answer may hold those blocks; \
+                 run the same command again when every node answers"
+            );
+            return Err(Refusal(message).into());
+        }
         let advice = match self.batch.name {
             BatchName::Named(_) => {
                 "To correct rejected rows, use their batch's name and --retry-rejected. To pay every row all the \
