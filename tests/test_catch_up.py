@@ -106,6 +106,19 @@ def test_verifier_and_sequencer_catch_up_at_once(cluster):
     assert all("installed the state" in cluster.read_output(name) for name in names)
 
 
+def kill_after_message(cluster, message):
+    """Starts NODE, and kills it once it logs `message` again. Returns False if it got the whole log without that."""
+    count = cluster.read_output(NODE).count(message)
+
+    def has_logged():
+        return cluster.read_output(NODE).count(message) > count
+
+    cluster.start_node(NODE)
+    wait_until(lambda: has_logged() or cluster.has_whole_log(NODE), f"{NODE} logs {message!r}")
+    cluster.kill_nodes(NODE)
+    return has_logged()
+
+
 def test_verifier_killed_in_each_phase_finishes_later(cluster):
     # Slow servers make each phase long enough to be seen.
     for name in VERIFIERS[:3]:
@@ -117,10 +130,10 @@ def test_verifier_killed_in_each_phase_finishes_later(cluster):
     # Each block costs a replay 100 entries, so a shorter log would need no download.
     cluster.wait_for_status(VERIFIERS[0], lambda status: status["height"] > 600, "has over 600 blocks")
     for message in ["downloading the state height", "stored the state", "backfilling the log"]:
-        count = cluster.read_output(NODE).count(message)
-        cluster.start_node(NODE)
-        cluster.wait_for_output(NODE, message, count + 1)
-        cluster.kill_nodes(NODE)
+        # A phase can take under 100 ms. If the previous kill came too late, the node has finished this one too.
+        if not kill_after_message(cluster, message):
+            cluster.stop_node(NODE, wipe=True)
+            assert kill_after_message(cluster, message), f"a wiped node did not log {message!r}"
     for name in VERIFIERS[:3]:
         cluster.stop_node(name, settings="")
         cluster.start_node(name)

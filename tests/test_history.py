@@ -28,6 +28,18 @@ def select_entries(log, account):
     return [entry for entry in log if str(account) in (entry["debit"], entry["credit"])]
 
 
+def commit_operation(cluster, *arguments):
+    """Returns the operation's id. Repeats the command if a stall has outlasted the id window of 2 s."""
+
+    def try_command():
+        result = cluster.try_command(*arguments, "--json")
+        reply = json.loads(result.stdout or "{}")
+        assert reply.get("status") in ("committed", "expired"), result
+        return reply["status"] == "committed" and reply["id"]
+
+    return wait_until(try_command, f"{arguments} commits")
+
+
 def restart_observer(cluster, settings):
     cluster.run_command("cluster", "stop", "observer-0")
     cluster.get_node_path("observer-0", "node.toml").write_text(settings)
@@ -70,7 +82,7 @@ def test_history_refuses_a_gap_until_it_is_backfilled(start_local_cluster):
     cluster.run_command("bench", "--rate=1000", "--duration=8s")
     # The observer downloads the state and the id window, and at this rate nearly no older block.
     restart_observer(cluster, "[tuning]\nmax_replay_entries = 1000\nbackfill_bytes_per_second = 1\n")
-    cluster.run_command("freeze", 1)
+    commit_operation(cluster, "freeze", 1)
     log = read_log(cluster)
 
     assert read_history(cluster, 1, OBSERVER, "--from-time", log[-1]["timestamp"]) == log[-1:]
@@ -90,14 +102,14 @@ def test_history_names_the_time_from_which_retention_has_kept_it(start_local_clu
     wait_until(lambda: pattern.search(cluster.try_command("history", 1, OBSERVER).stderr), "pruning begins")
     load.kill()
 
-    freeze_id = cluster.run_json("freeze", 1)["id"]
+    freeze_id = commit_operation(cluster, "freeze", 1)
     [entry] = [entry for entry in read_log(cluster) if entry["id"] == freeze_id]
     assert entry in read_history(cluster, 1, OBSERVER, "--from-time", entry["timestamp"])
 
 
 def test_observer_answers_for_a_period_that_the_verifiers_have_pruned(start_local_cluster):
     cluster = start_local_cluster("--accounts=200", "--id-window-after=2s", "--id-window-before=1s")
-    first_id = cluster.run_json("transfer", "--debit=1", "--credit=2", "--amount=1")["id"]
+    first_id = commit_operation(cluster, "transfer", "--debit=1", "--credit=2", "--amount=1")
     verifiers = [f"verifier-{index}" for index in range(4)]
     cluster.run_command("cluster", "down")
     for name in verifiers:

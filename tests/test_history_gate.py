@@ -13,6 +13,17 @@ SHORT_ID_WINDOW = ["--id-window-after=2s", "--id-window-before=1s"]
 PRUNING_SETTINGS = 'retention = "1s"\ntuning.snapshot_interval_entries = 500\n'
 
 
+def commit_new_transfer(cluster, debit=1, credit=2):
+    """Returns a committed transfer and its result. A stall can outlast SHORT_ID_WINDOW, which expires an id."""
+
+    def try_transfer():
+        (result,) = cluster.submit_transfers(transfer := make_transfer(debit, credit, 1))
+        assert result["status"] in ("committed", "expired", "pending"), result
+        return result["status"] == "committed" and (transfer, result)
+
+    return wait_until(try_transfer, "a transfer commits")
+
+
 def wipe_node(cluster, name):
     cluster.kill_nodes(name)
     shutil.rmtree(cluster.get_data_directory(name))
@@ -42,8 +53,8 @@ def lose_first_blocks(cluster, last_height=1, keep_retention=False):
 def lossy_cluster(tmp_path_factory):
     """No node holds the block of `lost_payment`. Its tests run in order."""
     with start_cluster(tmp_path_factory.mktemp("lossy"), *OPTIONS, *SHORT_ID_WINDOW) as cluster:
-        cluster.lost_payment = make_transfer(1, 2, 1)
-        lose_first_blocks(cluster, cluster.submit_transfers(cluster.lost_payment)[0]["height"])
+        cluster.lost_payment, result = commit_new_transfer(cluster)
+        lose_first_blocks(cluster, result["height"])
         cluster.run_command("cluster", "up")
         yield cluster
 
@@ -56,7 +67,7 @@ def cluster(tmp_path):
 
 def test_gateway_pays_through_a_sequencer_that_waits_at_its_gate(lossy_cluster):
     cluster = lossy_cluster
-    assert cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed"
+    commit_new_transfer(cluster, 3, 4)
     wipe_node(cluster, SEQUENCER)
     wait_until(lambda: "accept-loss" in (cluster.get_status(SEQUENCER).get("problem") or ""), "the gate is closed")
     wait_until(lambda: cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed", "it commits")

@@ -13,7 +13,9 @@ def check_clean_stop(cluster, name, message):
     wait_until(lambda: name not in cluster.list_running_nodes(), f"{name} has stopped")
     output = cluster.read_output(name)
     assert "panicked" not in output
-    assert message in output.splitlines()[-1] and str(cluster.directory / "data" / name) in output.splitlines()[-1]
+    # Other threads can still log after the line that gives the cause of the exit.
+    error = [line for line in output.splitlines() if line.startswith("error: ")][-1]
+    assert message in error and str(cluster.directory / "data" / name) in error
     cluster.commit_transfer()
 
 

@@ -15,6 +15,7 @@ MAX_GROWTH_BYTES = (128 + 2 * 32 + (2 * 128 if IS_FULL_SCALE else 0)) << 20
 # By default the allocator also retains the frames that were freed in the last 30 s.
 MAX_DEFAULT_GROWTH_BYTES = 450 << 20
 MAX_LOG_BYTES = 1 << 20
+EMPTY_FRAME_MESSAGE = "the frame has 0 bytes"
 
 
 @pytest.fixture
@@ -37,6 +38,10 @@ def list_throttled_peers(cluster, name):
     return {peer for peer, seconds in series if float(seconds)}
 
 
+def wait_until_throttled(cluster, flooder):
+    wait_until(lambda: flooder in list_throttled_peers(cluster, VERIFIERS[0]), f"{flooder} waits")
+
+
 def run_load(cluster, seconds):
     report = cluster.start_load(seconds)()
     assert report["unresolved_count"] == report["expired_count"] == 0
@@ -57,7 +62,11 @@ def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster, max_gro
 
     for flooder, flood in [*((name, "costly") for name in flooders), (VERIFIERS[-2], "empty")]:
         cluster.set_faults([flooder], flood=flood)
-        wait_until(lambda flooder=flooder: flooder in list_throttled_peers(cluster, VERIFIERS[0]), f"{flooder} waits")
+        if flood == "empty" and not HAS_IDLE_CORES:
+            # Exceeding the budgets of 11 peers takes this flooder a whole core. The next test has 2 peers.
+            wait_until(lambda: EMPTY_FRAME_MESSAGE in cluster.read_output(VERIFIERS[0]), "empty frames arrive")
+        else:
+            wait_until_throttled(cluster, flooder)
         if HAS_IDLE_CORES and flooder in SEQUENCERS:
             # A faulty sequencer may cost one pause, so its p99 counts from 10 s on.
             run_load(cluster, 10)
@@ -73,7 +82,17 @@ def test_flooding_members_are_throttled_and_honest_ones_are_not(cluster, max_gro
             growth_bytes = cluster.read_metric(name, "resident_memory_bytes") - initial_bytes[name]
             print(f"{name} grew by {growth_bytes / 1e6:.0f} MB")
             assert growth_bytes < max_growth_bytes, name
-    assert "the frame has 0 bytes" in cluster.read_output(VERIFIERS[0])
+    assert EMPTY_FRAME_MESSAGE in cluster.read_output(VERIFIERS[0])
+    cluster.check_recovery()
+
+
+def test_flood_of_empty_frames_is_throttled(faulty_cluster):
+    cluster, flooder = faulty_cluster.start_cluster("--sequencers=1", "--observers=0", stakes=[3, 1]), VERIFIERS[1]
+    cluster.set_faults([flooder], flood="empty")
+    wait_until_throttled(cluster, flooder)
+    run_load(cluster, 2)
+    assert list_throttled_peers(cluster, VERIFIERS[0]) == {flooder}
+    assert len(cluster.read_output(VERIFIERS[0])) < MAX_LOG_BYTES
     cluster.check_recovery()
 
 

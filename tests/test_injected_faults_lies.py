@@ -42,8 +42,9 @@ def test_censoring_sequencer_delays_transfer_by_one_term(faulty_cluster):
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(8)
     wait_for_views(cluster, len(SEQUENCERS) + 1)
     assert wait_for_report()["unresolved_count"] == 0
+    # A sequencer that was slow at its start gets no term for 30 s.
+    wait_until(lambda: "censored an envelope" in cluster.read_output(SEQUENCERS[0]), "an envelope is censored")
     check_gap("longest latency", stop_trickle())
-    assert "censored an envelope" in cluster.read_output(SEQUENCERS[0])
     cluster.check_recovery()
 
 

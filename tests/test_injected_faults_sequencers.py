@@ -100,7 +100,8 @@ def test_lying_origin_keeps_latency_bounded_and_gets_no_honest_leader_listed(fau
         assert list_blamed_sequencers(cluster) <= {LIAR}
         return has_fault_acted(cluster, fault)
 
-    wait_until(run_load, f"{fault} has acted")
+    # `flood_batches` forges once in 7 s, and reaches the same leader for as long as a rotation takes about that.
+    wait_until(run_load, f"{fault} has acted", timeout=450)
     check_gap("longest latency", stop_trickle())
     assert not any("starting a state sync" in cluster.read_output(name) for name in SEQUENCERS)
     cluster.check_recovery()

@@ -2,7 +2,7 @@
 
 import pytest
 from local_cluster import make_transfer, start_cluster
-from test_history_gate import PRUNING_SETTINGS, SHORT_ID_WINDOW
+from test_history_gate import PRUNING_SETTINGS, SHORT_ID_WINDOW, commit_new_transfer
 
 from harness.cluster import wait_until
 
@@ -11,7 +11,7 @@ OPTIONS = ["--sequencers=1", "--verifiers=6", "--observers=0", "--accounts=100",
 
 
 def wait_until_pruned(cluster, names):
-    (result,) = cluster.submit_transfers(make_transfer(1, 2, 1))
+    _, result = commit_new_transfer(cluster)
 
     def has_pruned():
         cluster.submit_transfers(*[make_transfer(1, 2, 1) for _ in range(200)])

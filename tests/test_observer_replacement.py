@@ -4,7 +4,7 @@ import re
 import shutil
 
 from local_cluster import make_transfer, start_cluster
-from test_history_gate import PRUNING_SETTINGS, SHORT_ID_WINDOW
+from test_history_gate import PRUNING_SETTINGS, SHORT_ID_WINDOW, commit_new_transfer
 
 from harness.cluster import GATEWAY, wait_until
 
@@ -44,8 +44,7 @@ def start_replacements(cluster):
 
 def test_change_waits_until_the_history_is_safe_without_the_leaving_observers(tmp_path):
     with start_cluster(tmp_path, *OPTIONS) as cluster:
-        payment = make_transfer(1, 2, 1)
-        (result,) = cluster.submit_transfers(payment)
+        payment, result = commit_new_transfer(cluster)
         prune_all_but_the_observers(cluster, result["height"])
 
         assert "are not safe without" in cluster.run_failing_command("cluster", "remove", *OLD_NAMES, "--timeout=8s")
@@ -66,7 +65,7 @@ def test_change_waits_until_the_history_is_safe_without_the_leaving_observers(tm
 
 def test_observers_that_are_gone_leave_after_the_command_that_the_refusal_names(tmp_path):
     with start_cluster(tmp_path, *OPTIONS) as cluster:
-        (result,) = cluster.submit_transfers(make_transfer(1, 2, 1))
+        _, result = commit_new_transfer(cluster)
         prune_all_but_the_observers(cluster, result["height"])
         cluster.kill_nodes(*OLD_NAMES)
         start_replacements(cluster)
