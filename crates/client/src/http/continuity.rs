@@ -174,6 +174,22 @@ impl Server {
         })
     }
 
+    /// Like `check_headers`, but concurrent reads share one check and its failure. Each would otherwise open a
+    /// connection to every server.
+    async fn check_waiting_headers(self: Arc<Self>, mut headers: Vec<Header>) -> Result<(), ServerError> {
+        let call_time = Instant::now();
+        let mut last_failure = self.header_check.lock().await;
+        self.trust.continuity.0.read_value(|state| {
+            headers.retain(|header| state.iter_waiting_headers().any(|waiting| waiting == *header));
+        });
+        match &*last_failure {
+            _ if headers.is_empty() => Ok(()),
+            Some((end_time, error)) if *end_time > call_time => Err(error.clone()),
+            _ => (self.clone().check_headers(headers).await)
+                .inspect_err(|error| *last_failure = Some((Instant::now(), error.clone()))),
+        }
+    }
+
     async fn check_header(&self, known: &Header) -> Result<(), ServerError> {
         let mut held = self.fetch_held_header(known.height).await?;
         // One server's lack of the block does not dismiss it.
@@ -247,7 +263,7 @@ impl Client {
                 }
                 if !waiting_headers.is_empty() {
                     // It outlives a call whose timeout is shorter than a gateway's wait for a silent node.
-                    let check = tokio::spawn(server.clone().check_headers(waiting_headers));
+                    let check = tokio::spawn(server.clone().check_waiting_headers(waiting_headers));
                     check.await.map_err(|error| ServerError::new_unavailable(error.to_string()))??;
                 }
                 Ok(value)

@@ -49,6 +49,8 @@ pub(super) struct Server {
     pub lookups: [Batcher<LookupRequest>; 2],
     pub account_reads: [Batcher<AccountRequest>; 2],
     pub head_check: HeadCheck,
+    /// Held during a read's check for a restore. It has the end time and the error of the last one that failed.
+    pub header_check: tokio::sync::Mutex<Option<(Instant, ServerError)>>,
     connections: legacy::Client<Connector, Full<Bytes>>,
     authorization: HeaderValue,
     cluster_id: HeaderValue,
@@ -134,6 +136,7 @@ impl Server {
             lookups: Default::default(),
             account_reads: Default::default(),
             head_check: HeadCheck::default(),
+            header_check: Default::default(),
             connections,
             authorization,
             cluster_id,
