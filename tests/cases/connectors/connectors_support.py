@@ -56,7 +56,14 @@ def create_client_directory(path):
 
 
 def submit_transfer(amount, debit=1, credit=2):
-    return run_json("transfer", f"--debit={debit}", f"--credit={credit}", f"--amount={amount}")
+    """With `SHORT_ID_WINDOW`, a stall of 2 s lets the id expire. It then has no effect, so a new one is sent once."""
+    arguments = ["transfer", f"--debit={debit}", f"--credit={credit}", f"--amount={amount}"]
+    try:
+        return run_json(*arguments)
+    except RuntimeError as error:
+        if "has expired without an outcome" not in str(error):
+            raise
+    return run_json(*arguments)
 
 
 def send_request(base_url, path, token, body=None):
