@@ -19,6 +19,8 @@ const MAX_USAGE_LEAD_BYTES: u64 = 1 << 20;
 const BACKGROUND_COST_FACTOR: u64 = 8;
 /// The time that a reply took counts as this multiple of it, so the server is busy for at most half of the time.
 const BUSY_TIME_FACTOR: u64 = 2;
+/// A reply that took longer has waited for a stalled disk or a paused process, and no peer should repay that time.
+const MAX_BUSY_TIME_US: u64 = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -87,7 +89,8 @@ impl<T: PartialEq> ServingQueue<T> {
 
     /// Returns what a reply that took `duration_us` to build counts for, if it is smaller.
     pub fn convert_time_to_bytes(&self, duration_us: u64) -> usize {
-        ((BUSY_TIME_FACTOR * duration_us).saturating_mul(self.bytes_per_second) / 1_000_000) as usize
+        let charged_us = BUSY_TIME_FACTOR * duration_us.min(MAX_BUSY_TIME_US);
+        (charged_us.saturating_mul(self.bytes_per_second) / 1_000_000) as usize
     }
 
     /// `start_us` is the time of the `pop_request`.

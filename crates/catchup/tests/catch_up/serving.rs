@@ -149,3 +149,18 @@ fn full_queues_of_a_hundred_peers_exclude_no_other() {
     (0..100).for_each(|peer| fill_queue(&mut queue, peer, Priority::Normal, ()));
     assert!(queue.push_request(100, Priority::Normal, (0, ())));
 }
+
+#[test]
+fn reply_that_waited_for_a_stalled_disk_delays_no_later_one() {
+    let cases = [(100_000, 200_000), (20 * SECOND_US, 20 * SECOND_US)];
+    for (duration_us, expected_us) in cases {
+        let mut queue = ServingQueue::new(40_000_000);
+        // Spends the allowance for bursts.
+        queue.record_reply(400_000_000, 0);
+        fill_queue(&mut queue, 1, Priority::Normal, ());
+        let start_us = queue.get_ready_us().unwrap();
+        queue.pop_request(start_us).unwrap();
+        queue.record_reply(queue.convert_time_to_bytes(duration_us), start_us);
+        assert_eq!(duration_us.max(queue.get_ready_us().unwrap() - start_us), expected_us);
+    }
+}
