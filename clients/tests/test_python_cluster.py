@@ -198,17 +198,13 @@ def test_client_of_one_node_sees_the_receipts_of_another_client(cluster):
 
 
 def test_only_min_height_reads_answer_without_a_quorum(cluster):
-    client, pid = create_client(cluster), cluster.get_pids()["verifier-0"]
-    transfer = create_transfer(73, 74, 1)
+    client, transfer = create_client(cluster), create_transfer(73, 74, 1)
     client.submit_operation(transfer)
-    os.kill(pid, signal.SIGSTOP)
-    try:
+    with cluster.pause_process("verifier-0"):
         with pytest.raises(attestlog.UnavailableError, match="min_height=0 still answers"):
             create_client(cluster, node_urls=[]).read_account(74, timeout=8)
         assert client.read_account(74, min_height=0).balance == 1_000_001
         assert get_statuses(client.look_up_outcomes([transfer])) == ["committed"]
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def test_reference_takes_the_spellings_of_the_gateway():

@@ -5,11 +5,25 @@ mod common;
 mod running_cluster;
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use common::Workspace;
 use running_cluster::RunningCluster;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+
+/// `kill` returns before SIGSTOP takes effect: the other threads run until the one that takes it is scheduled.
+fn pause_process(pid: Pid) {
+    kill_process(pid, Signal::STOP).unwrap();
+    let is_stopped = |task: fs::DirEntry| {
+        fs::read_to_string(task.path().join("status")).is_ok_and(|status| status.contains("State:\tT"))
+    };
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero())).unwrap().flatten().all(is_stopped) {
+        assert!(Instant::now() < deadline, "{pid:?} still runs 60 s after SIGSTOP");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
 
 #[test]
 fn commands_start_and_stop_only_what_they_name() {
@@ -117,7 +131,7 @@ fn bench_counts_every_transfer_as_unresolved_while_the_log_is_stalled() {
     let cluster = RunningCluster::start();
     let workspace = &cluster.0;
     for name in ["verifier-0", "verifier-1"] {
-        kill_process(cluster.read_pid(name).unwrap(), Signal::STOP).unwrap();
+        pause_process(cluster.read_pid(name).unwrap());
     }
     let load = "--rate 1000 --duration 100ms --unlinked --max-in-flight 10 --drain-timeout 100ms";
     let output = workspace

@@ -2,8 +2,12 @@
 
 #[allow(dead_code, reason = "the module is shared with other test binaries")]
 mod common;
+#[expect(dead_code, reason = "each test binary uses a part of the module")]
+#[path = "common/running_cluster.rs"]
+mod running_cluster;
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use attestlog_consensus::{Core, create_recovery_records};
 use attestlog_storage::{RealFileSystem, StorageConfig, open_store};
@@ -11,14 +15,17 @@ use attestlog_types::record::Record;
 use attestlog_types::testing::build_unexecuted_block;
 use attestlog_types::{Certificate, Hash, Phase, Vote};
 use common::Workspace;
+use running_cluster::PortBlock;
 
 const RECOVER: &str = "recover verifier-0 --dir cluster --last-view 5 --accept-risk";
 
 /// Returns a cluster in which only `verifier-1` holds the blocks up to `height`, with a certificate of `phase`.
 fn create_cluster(height: u64, phase: Phase) -> Workspace {
+    static PORTS: LazyLock<PortBlock> = LazyLock::new(PortBlock::reserve);
+    static CLUSTER_COUNT: AtomicU16 = AtomicU16::new(0);
     let workspace = Workspace::new();
     // Only `recover` listens, on the first port.
-    let base_port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let base_port = PORTS.base_port + CLUSTER_COUNT.fetch_add(1, Ordering::Relaxed);
     workspace.write_private_file(
         "hosts.csv",
         "name,host\nverifier-0,127.0.0.1\nverifier-1,127.0.0.2\nsequencer-0,127.0.0.3\n",

@@ -5,29 +5,38 @@ use std::net::{Ipv4Addr, TcpListener};
 use rand::seq::SliceRandom;
 use rustix::process::Pid;
 use serde_json::Value;
+use tokio::net::TcpSocket;
 
 use crate::common::Workspace;
 
 const PORT_BLOCK_SIZE: u16 = 128;
 
 /// Consecutive free ports, reserved as in `tests/environment.py`.
-struct PortBlock {
-    base_port: u16,
+pub struct PortBlock {
+    pub base_port: u16,
     /// Keeps concurrent tests out of the block, also while its nodes are down.
     _listener: TcpListener,
 }
 
 impl PortBlock {
-    fn reserve() -> Self {
-        let try_listen = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+    pub fn reserve() -> Self {
         let try_reserve = |start| {
-            let block = Self { base_port: start + 1, _listener: try_listen(start)? };
-            (start + 1..start + PORT_BLOCK_SIZE).all(|port| try_listen(port).is_some()).then_some(block)
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, start)).ok()?;
+            let block = Self { base_port: start + 1, _listener: listener };
+            (start + 1..start + PORT_BLOCK_SIZE).all(is_port_free).then_some(block)
         };
         let mut starts: Vec<u16> = (20_000..32_000).step_by(PORT_BLOCK_SIZE.into()).collect();
         starts.shuffle(&mut rand::rng());
         starts.into_iter().find_map(try_reserve).expect("no block of ports is free")
     }
+}
+
+/// Binds without listening. A child that another thread starts holds a copy of the socket until its `exec`, and a copy
+/// of a listener would keep the port from the cluster.
+fn is_port_free(port: u16) -> bool {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind((Ipv4Addr::LOCALHOST, port).into()).is_ok()
 }
 
 /// Stops the processes even if an assertion fails.
