@@ -126,6 +126,7 @@ class FaultInjector:
         names = self.choose_blocking_set()
         with self.declare_outage():
             self.processes.pause_processes(names)
+            self.processes.wait_until_paused(names)
             self.observe_halt(self.duration_us / 2_000_000)
             self.processes.resume_processes(names)
 
@@ -237,6 +238,7 @@ class FaultInjector:
 
         if old_disk_names := select_names("old_disk"):
             self.processes.pause_processes(old_disk_names)
+            self.processes.wait_until_paused(old_disk_names)
             for name in old_disk_names:
                 self.processes.copy_disk(name)
             self.processes.resume_processes(old_disk_names)

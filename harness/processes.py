@@ -60,6 +60,11 @@ class LocalProcesses:
         self.send_signal(names, signal.SIGSTOP)
         self.paused_names.update(names)
 
+    def wait_until_paused(self, names: list[str]) -> None:
+        for name, pid in self.cluster.get_pids().items():
+            if name in names:
+                wait_until(partial(is_process_stopped, pid), f"every thread of {name} has stopped")
+
     def resume_processes(self, names: list[str]) -> None:
         self.send_signal(names, signal.SIGCONT)
         self.paused_names.difference_update(names)
@@ -104,6 +109,13 @@ class LocalProcesses:
                     "descriptor_count": len(os.listdir(f"/proc/{pid}/fd")),
                 }
                 samples.append_event("sample", time_us=get_time_us(), name=name, pid=pid, **usage)
+
+
+def is_process_stopped(pid: int) -> bool:
+    """`kill` returns before SIGSTOP takes effect: the other threads run until the one that takes it is scheduled."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    return False
 
 
 def copy_data_file(source: str, destination: str) -> None:

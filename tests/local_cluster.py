@@ -14,6 +14,7 @@ from pathlib import Path
 from environment import get_binary_path, reserve_ports
 
 from harness.cluster import GATEWAY, Cluster, wait_until
+from harness.processes import is_process_stopped
 from harness.workload import generate_id
 
 SMALL_CLUSTER_OPTIONS = ["--sequencers=2", "--verifiers=4", "--stakes=3,2,2,2", "--observers=1", "--accounts=100"]
@@ -21,12 +22,6 @@ SMALL_CLUSTER_OPTIONS = ["--sequencers=2", "--verifiers=4", "--stakes=3,2,2,2", 
 
 def make_transfer(debit, credit, amount, **fields):
     return {"id": generate_id(), "debit": str(debit), "credit": str(credit), "amount": str(amount), **fields}
-
-
-def is_process_stopped(pid):
-    """`kill` returns before SIGSTOP takes effect: the other threads run until the one that takes it is scheduled."""
-    with suppress(FileNotFoundError, ProcessLookupError):
-        return all("State:\tT" in path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/status"))
 
 
 @contextmanager

@@ -95,12 +95,16 @@ def test_collect_makes_a_node_find_a_damaged_id_index(tmp_path):
         cluster.run_command("bench", "--rate=1000", "--duration=3s")
         segment_directory = cluster.directory / "data" / "verifier-0" / "segments"
         path = wait_until(lambda: min(segment_directory.glob("*.segment"), default=None), "a segment is sealed")
+        # The node reads from the segment only after a sync of its directory, and then writes the manifest.
+        manifest_path = segment_directory.with_name("manifest")
+        wait_until(lambda: manifest_path.stat().st_mtime_ns >= path.stat().st_mtime_ns, "the segment is in use")
         # The id index precedes the footer, whose length begins the 52-byte trailer.
         content = path.read_bytes()
         flip_bit(path, len(content) - 52 - int.from_bytes(content[-52:-48], "little") - 1)
         assert run_audit(cluster, "--node=verifier-0")["exit_code"] == 1
         read_flipped_segment(cluster, {"name": "verifier-0", "path": path})
-        assert "is damaged" in (cluster.directory / "nodes" / "verifier-0" / "output.log").read_text()
+        # Another thread writes the log. The scrubber begins only 60 s after the start.
+        wait_until(lambda: "is damaged" in cluster.read_output("verifier-0"), "the node logs the damage", timeout=10)
         wait_until(lambda: run_audit(cluster, "--node=verifier-0")["exit_code"] == 0, "the index is rebuilt")
 
 

@@ -68,8 +68,9 @@ def get_log_entry(record, **selection):
 
 
 def append_read(record, kind, edit):
-    """Appends an edited copy of the last read of `kind` from verifier-0."""
-    event = find_item(read_events(record.events_path), kind=kind, server="verifier-0")
+    """Appends an edited copy of the last read of `kind` from verifier-0, other than an empty page."""
+    events = [event for event in read_events(record.events_path) if event.get("reply", {}).get("entries") != []]
+    event = find_item(events, kind=kind, server="verifier-0")
     edit(event)
     EventLog(record.events_path).append_event(event.pop("type"), **event)
 

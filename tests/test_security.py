@@ -182,7 +182,9 @@ def test_secrets_are_private_and_stay_out_of_the_logs(cluster):
         assert stat.S_IMODE(path.stat().st_mode) == 0o600, path
         assert path.read_text().strip() not in shared_text, path
     for path in cluster.directory.glob("data/**/*"):
-        assert not path.stat().st_mode & stat.S_IRWXO or not (cluster.directory / "data").stat().st_mode & 1, path
+        # Running nodes rename and remove files.
+        with suppress(FileNotFoundError):
+            assert not path.stat().st_mode & stat.S_IRWXO or not (cluster.directory / "data").stat().st_mode & 1, path
 
 
 def create_single_transfers(count):

@@ -2,14 +2,15 @@
 
 import csv
 import json
+import resource
 import signal
 import subprocess
 import uuid
 
-from local_cluster import is_process_stopped
 from test_tools_export import ACCOUNTS, TRANSFERS
 
 from harness.cluster import wait_until
+from harness.processes import is_process_stopped
 from harness.workload import generate_id
 
 
@@ -35,9 +36,15 @@ def test_interrupted_import_pays_each_row_once_and_in_order(start_local_cluster)
     def count_journal_lines():
         return journal.read_text().count("\n") if journal.exists() else 0
 
+    def limit_journal_growth():
+        """If the test is late, SIGXFSZ kills the import after 4 of its 15 envelopes, so each run has rows left."""
+        max_bytes = (journal.stat().st_size if journal.exists() else 0) + 400_000
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (max_bytes, max_bytes))
+
     for _ in range(3):
         line_count = count_journal_lines()
-        process = cluster.start_command("import", "transfers", path)
+        process = cluster.start_command("import", "transfers", path, preexec_fn=limit_journal_growth)
         wait_until(lambda line_count=line_count: count_journal_lines() > line_count + 1, "more rows are sent")
         process.kill()
         process.wait()

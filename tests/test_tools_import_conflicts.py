@@ -14,7 +14,9 @@ FILLER_ROW_COUNT = 200_000
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("import"), *SMALL_CLUSTER_OPTIONS) as started_cluster:
+    # An import sends one envelope for each block, so the filler rows take 10 s or more on any machine.
+    options = [*SMALL_CLUSTER_OPTIONS, "--block-interval=100ms"]
+    with start_cluster(tmp_path_factory.mktemp("import"), *options) as started_cluster:
         yield started_cluster
 
 

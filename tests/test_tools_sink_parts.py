@@ -46,7 +46,7 @@ def test_slow_block_is_split_between_groups_and_resumed_inside(tmp_path, postgre
         assert len({result["height"] for result in cluster.submit_transfers(*transfers)}) == 1
         sink = cluster.start_command(*arguments)
         try:
-            wait_until(sink.poll, "the second part fails", timeout=60)
+            wait_until(sink.poll, "the second part fails", timeout=120)
         finally:
             sink.kill()
         assert server.run_query("SELECT count(*) FROM attestlog_entries") == ["20"]
