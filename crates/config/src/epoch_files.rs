@@ -20,6 +20,7 @@ use crate::{ClusterDirectory, GATEWAY_NAME, NodeAddresses, load_genesis_file};
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROOFS_FILE_NAME: &str = "epochs.bin";
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+const RETIRED_KEY_PREFIX: &str = "retired-";
 
 /// Returns the chain that the genesis at `genesis_path` starts, with the proofs and the checkpoint beside it.
 pub fn load_epoch_chain(genesis_path: &Path) -> Result<EpochChain> {
@@ -235,6 +236,16 @@ impl ClusterDirectory {
         Ok(None)
     }
 
+    /// Returns the readable keys that [`Self::promote_next_key`] has kept for the node `name`.
+    pub fn list_retired_keys(&self, name: &str) -> Vec<SigningKey> {
+        let Ok(key_path) = files::follow_symlinks(&self.get_node_key_path(name)) else { return Vec::new() };
+        let entries = key_path.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
+        entries
+            .filter(|entry| entry.file_name().to_string_lossy().starts_with(RETIRED_KEY_PREFIX))
+            .filter_map(|entry| files::read_key(&entry.path()).ok())
+            .collect()
+    }
+
     /// Moves the current key of `member` to `node.key`, if it is still in `next.key`. The retired key is kept, because
     /// only the keys of a backup's epoch can resume the log from that backup.
     pub fn promote_next_key(&self, member: &Member) -> Result<()> {
@@ -268,7 +279,7 @@ impl ClusterDirectory {
 }
 
 fn get_retired_key_path(key_path: &Path, public_key: &PublicKey) -> PathBuf {
-    key_path.with_file_name(format!("retired-{public_key}.key"))
+    key_path.with_file_name(format!("{RETIRED_KEY_PREFIX}{public_key}.key"))
 }
 
 /// Stores a copy of the key at `path` beside it, unless that is `current_key`.

@@ -50,15 +50,34 @@ async fn fetch_peer_proofs(
     borsh::from_slice(&reply.ok()?.ok()?).ok()
 }
 
+/// Returns the keys with which the node `name` asks for proofs. Peers answer only a key of one of their epochs, and a
+/// restore can drop the epoch of `key`. Unless `epochs` has the node, it cannot tell which key they know.
+fn list_request_keys(
+    directory: &ClusterDirectory,
+    epochs: &EpochChain,
+    name: &str,
+    key: &SigningKey,
+) -> Vec<SigningKey> {
+    let mut keys = vec![key.clone()];
+    if epochs.find_member_by_name(name).is_none() {
+        keys.extend(directory.list_retired_keys(name));
+    }
+    keys
+}
+
 /// Returns the replies that hold a proof. They are not verified.
 async fn fetch_proofs(
     addresses: impl IntoIterator<Item = String>,
     epochs: &EpochChain,
-    key: &SigningKey,
+    keys: &[SigningKey],
 ) -> Vec<ProofList> {
     let (cluster_id, from_epoch) = (epochs.get_genesis().get_cluster_id(), epochs.get_latest().epoch);
-    let fetch = |address| fetch_peer_proofs(address, cluster_id, key.clone(), from_epoch);
-    let fetches: JoinSet<_> = addresses.into_iter().map(fetch).collect();
+    let mut fetches = JoinSet::new();
+    for address in addresses {
+        for key in keys {
+            fetches.spawn(fetch_peer_proofs(address.clone(), cluster_id, key.clone(), from_epoch));
+        }
+    }
     fetches.join_all().await.into_iter().flatten().filter(|proofs| !proofs.is_empty()).collect()
 }
 
@@ -130,7 +149,9 @@ async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {
         if shared.replica.chain.get_head().height == height {
             let addresses = list_known_addresses(directory, &membership.epochs, &[]).into_iter();
             let addresses = addresses.choose_multiple(&mut rand::rng(), MAX_POLLED_ADDRESSES);
-            for proofs in fetch_proofs(addresses, &membership.epochs, &membership.key).await {
+            let keys =
+                list_request_keys(directory, &membership.epochs, &membership.own.name, &membership.key);
+            for proofs in fetch_proofs(addresses, &membership.epochs, &keys).await {
                 shared.send_event(Event::EpochProofs(proofs));
             }
         }

@@ -15,7 +15,7 @@ use attestlog_types::{Membership, SigningKey};
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 
-use super::{POLL_INTERVAL, fetch_peer_proofs, fetch_proofs, list_known_addresses};
+use super::{POLL_INTERVAL, fetch_peer_proofs, fetch_proofs, list_known_addresses, list_request_keys};
 
 /// Adds the proofs in the data directory of the node `name` to `epochs.bin`, which may be lost or damaged. Returns
 /// the epochs of both.
@@ -198,7 +198,8 @@ pub fn fetch_all_proofs(
     loop {
         let (epoch, addresses) =
             (epochs.get_latest().epoch, list_known_addresses(directory, epochs, excluded_names));
-        for proofs in runtime.block_on(fetch_proofs(addresses, epochs, &key)) {
+        let keys = list_request_keys(directory, epochs, name, &key);
+        for proofs in runtime.block_on(fetch_proofs(addresses, epochs, &keys)) {
             // Anybody can answer, and the proofs before an invalid one still count.
             let _ = epochs.append_proofs(proofs);
         }
