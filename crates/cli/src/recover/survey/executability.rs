@@ -1,6 +1,8 @@
 //! Checks that some node can reach the state of the highest final block. Otherwise the recovered log never resumes.
 
 use std::cmp::Reverse;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use attestlog_catchup::{SyncReply, SyncRequest};
@@ -10,6 +12,10 @@ use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::{Committee, NodeIndex};
 
 use super::{BLOCK_TIMEOUT, Survey};
+
+/// A node offers the state of a new head up to 200 ms late.
+const STATE_TIMEOUT: Duration = Duration::from_secs(1);
+const STATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the steps that give up the blocks of `holders` above `height`.
 fn describe_truncation(latest: &Committee, holders: &str, height: u64) -> String {
@@ -87,11 +93,17 @@ impl Survey<'_> {
     fn may_have_state(&self, node: NodeIndex) -> bool {
         let fetch_reply =
             |request| self.peers.collect_sync_replies(&[node].into(), request, BLOCK_TIMEOUT).remove(&node);
-        match fetch_reply(SyncRequest::Head) {
-            Some(SyncReply::Head { header, .. }) => {
-                fetch_reply(SyncRequest::Manifest { height: header.height }) != Some(SyncReply::Unavailable)
+        let height = match fetch_reply(SyncRequest::Head) {
+            Some(SyncReply::Head { header, .. }) => header.height,
+            reply => return reply.is_none(),
+        };
+        let deadline = Instant::now() + STATE_TIMEOUT;
+        while fetch_reply(SyncRequest::Manifest { height }) == Some(SyncReply::Unavailable) {
+            if Instant::now() >= deadline {
+                return false;
             }
-            reply => reply.is_none(),
+            sleep(STATE_POLL_INTERVAL);
         }
+        true
     }
 }
