@@ -4,7 +4,7 @@ An observer is down during a change of stakes, and starts first after a stop of 
 has no `checkpoint` file.
 """
 
-from case_support import IS_CONTROL, poll_until, run_case
+from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from core_support import create_cluster
 
 OBSERVER = "observer-0"
@@ -21,6 +21,7 @@ def find_faults():
         )
         cluster.run_command("epoch", "approve", proposal_path, "--output", approval_path)
         cluster.run_command("epoch", "submit", proposal_path, approval_path)
+        wait_until(lambda: cluster.get_status("verifier-0").get("epoch") == 1, 60, "verifier-0 enters epoch 1")
         if not IS_CONTROL:
             (cluster.directory / OBSERVER / "checkpoint").write_text(cluster.get_status("verifier-0")["checkpoint"])
         cluster.stop_processes(*cluster.processes)

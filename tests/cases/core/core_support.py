@@ -92,10 +92,16 @@ class Cluster:
         return (self.directory / f"{name}.log").read_text()
 
     def write_faults(self, name, **faults):
-        """Only a fault-injection build reads this file."""
-        path = self.directory / name / "nodes" / name / "faults.tmp"
-        path.write_text(json.dumps(faults))
+        """Returns once `name`, which must be a fault-injection build, has loaded `faults` or has exited."""
+        path, text = self.directory / name / "nodes" / name / "faults.tmp", json.dumps(faults)
+        path.write_text(text)
         path.rename(path.with_suffix(".json"))
+        loaded_path, process = path.with_suffix(".loaded.json"), self.processes[name]
+        wait_until(
+            lambda: process.poll() is not None or (loaded_path.exists() and loaded_path.read_text() == text),
+            60,
+            f"{name} loads {text}",
+        )
 
     def send_request(self, name, path, body=None, timeout=15):
         port, token = (self.ports[name], self.submit_token) if name == "gateway" else (self.ports[name] + 2, self.token)
@@ -109,6 +115,13 @@ class Cluster:
 
     def wait_for_ready(self, *names):
         wait_until(lambda: all(map(self.is_ready, names)), 60, f"{names} are ready")
+
+    def wait_for_block(self, name, height):
+        def read_block():
+            status_code, block = self.send_request(name, f"/v1/blocks/{height}?min_height={height}")
+            return status_code == 200 and block
+
+        return wait_until(read_block, 60, f"{name} serves block {height}")
 
     def submit_transfer(self, transfer):
         status_code, reply = self.send_request("gateway", "/v1/transfers", {"transfers": [transfer]})

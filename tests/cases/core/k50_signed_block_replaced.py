@@ -17,14 +17,14 @@ def find_faults():
         cluster.start_servers("sequencer-0", binary=find_binary("ATTESTLOG_FAULT_BIN"))
         cluster.start_servers(*cluster.verifiers, "gateway")
         cluster.wait_for_ready(*cluster.verifiers, "gateway")
-        height = cluster.get_status("verifier-0")["height"] + 10
+        height = wait_until(lambda: cluster.get_status("verifier-0").get("height"), 60, "a final block") + 10
         cluster.write_faults("sequencer-0", crash_point={"height": height, "stage": "proposal", "recipient_count": 1})
         process = cluster.processes["sequencer-0"]
 
         def has_crashed():
             nonlocal height
             # The crash point does not apply to the first block of a term.
-            if cluster.get_status("verifier-0")["height"] >= height:
+            if cluster.get_status("verifier-0").get("height", 0) >= height:
                 height += 5
                 cluster.write_faults(
                     "sequencer-0", crash_point={"height": height, "stage": "proposal", "recipient_count": 1}
@@ -37,7 +37,7 @@ def find_faults():
             cluster.stop_processes("verifier-0")
         cluster.start_servers("sequencer-1")
         cluster.wait_for_ready("sequencer-1")
-        final_hash = cluster.send_request("verifier-1", f"/v1/blocks/{height}?min_height={height}")[1]["hash"]
+        final_hash = cluster.wait_for_block("verifier-1", height)["hash"]
         if final_hash != signed_hash:
             return [f"verifier-0 signed block {signed_hash} at height {height}, and block {final_hash} is final there"]
         return []

@@ -8,12 +8,22 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from case_support import IS_CONTROL, find_binary, run_case
+from case_support import IS_CONTROL, find_binary, run_case, wait_until
 from core_support import create_cluster, create_transfer
 
 FAULTY_VERIFIER, PAUSED_VERIFIER, SEQUENCER = "verifier-3", "verifier-2", "sequencer-0"
 TRANSFER_CODE = 77
 PAUSE_SECONDS = 6
+SIGNERS = ["verifier-0", "verifier-1"]
+
+
+def get_signed_status(cluster):
+    """Returns the sequencer's status if it shows votes of SIGNERS above the final height."""
+    status = cluster.get_status(SEQUENCER)
+    if "height" not in status:
+        return None
+    vote_heights = {verifier["name"]: verifier["vote_height"] for verifier in status["verifiers"]}
+    return status if all(vote_heights[name] > status["height"] for name in SIGNERS) else None
 
 
 def find_faults():
@@ -31,20 +41,15 @@ def find_faults():
         submission = executor.submit(cluster.submit_transfer, create_transfer(code=TRANSFER_CODE))
         time.sleep(0.4)
 
-        status = cluster.get_status(SEQUENCER)
+        status = wait_until(lambda: get_signed_status(cluster), 30, f"{SIGNERS} vote above the final height")
         height = status["height"] + 1
-        signers = [verifier["name"] for verifier in status["verifiers"][:2] if verifier["vote_height"] >= height]
-        if len(signers) != 2:
-            raise RuntimeError(
-                f"expected votes of verifier-0 and verifier-1 at height {height}, got {status['verifiers']}"
-            )
         time.sleep(PAUSE_SECONDS)
         cluster.processes[PAUSED_VERIFIER].send_signal(signal.SIGCONT)
         print(submission.result())
-        block = cluster.send_request(SEQUENCER, f"/v1/blocks/{height}?min_height={height}")[1]
+        block = cluster.wait_for_block(SEQUENCER, height)
         if block["timestamp"] > status["time"]:
             return [
-                f"{signers} had signed height {height} at {status['time']}, but its final block was "
+                f"{SIGNERS} had signed height {height} at {status['time']}, but its final block was "
                 f"cut at {block['timestamp']}"
             ]
         return []

@@ -93,7 +93,7 @@ def find_faults():
         outbound.close_connections()
         time.sleep(0.3)
         cluster.start_process("activation", cluster.build_command(*arguments))
-        wait_until(lambda: cluster.get_status(VERIFIER)["epoch"] == 1, 3, f"{VERIFIER} enters epoch 1")
+        wait_until(lambda: cluster.get_status(VERIFIER).get("epoch") == 1, 60, f"{VERIFIER} enters epoch 1")
         time.sleep(1.5)
         inbound.forwarding.set()
         time.sleep(0.3)

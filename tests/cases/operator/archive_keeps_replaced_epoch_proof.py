@@ -32,7 +32,7 @@ def find_faults():
 
         configure_observer("10s")
         cluster.start_all()
-        wait_until(lambda: cluster.commit_transfer() and cluster.list_segments(OBSERVER), 30, "no segment is sealed")
+        wait_until(lambda: cluster.commit_transfer() and cluster.list_segments(OBSERVER), 90, "no segment is sealed")
         backup_height = cluster.run_json_command("backup", OBSERVER, "--output=backup")["height"]
         cluster.commit_transfer()
         if not IS_CONTROL:

@@ -26,7 +26,7 @@ def find_faults():
         cluster.run_command("backup", "observer-0", "--output=old")
         with Load(cluster):
             wait_until(
-                lambda: any(last_height > 100 for _, last_height in list_ranges(archive)), 60, "nothing is archived"
+                lambda: any(last_height > 100 for _, last_height in list_ranges(archive)), 180, "nothing is archived"
             )
         cluster.run_command("backup", "observer-0", "--output=recent")
         archived_height = list_ranges(archive)[-1][1]

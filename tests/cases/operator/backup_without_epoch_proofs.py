@@ -5,7 +5,7 @@ Trigger: one bit of `epochs/0000000000.proof` changes on the running observer's 
 
 import time
 
-from case_support import IS_CONTROL, run_case
+from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import Load, start_cluster
 
 
@@ -16,6 +16,7 @@ def find_faults():
             time.sleep(2)
         if not IS_CONTROL:
             path = cluster.path / "data/observer-0/epochs/0000000000.proof"
+            wait_until(path.exists, 60, f"{path} does not exist")
             content = bytearray(path.read_bytes())
             content[100] ^= 1
             path.write_bytes(content)

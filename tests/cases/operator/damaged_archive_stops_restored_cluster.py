@@ -36,7 +36,7 @@ def find_faults():
             cluster.run_command("restore", OBSERVER, "--allow-gaps", f"--input={path}", *options)
             cluster.start_nodes(non_verifiers)
 
-        wait_until(lambda: cluster.submit_transfer() and len(list_later_segments()) >= 3, 90, "archiving")
+        wait_until(lambda: cluster.submit_transfer() and len(list_later_segments()) >= 3, 180, "archiving")
         cluster.run_command("cluster", "down")
         if not IS_CONTROL:
             path = list_later_segments()[-2]

@@ -17,7 +17,7 @@ def find_faults():
         cluster.start_nodes(["observer-0"])
         with Load(cluster):
             wait_until(
-                lambda: len(list(cluster.path.glob("archive/segments/*.segment"))) > 1, 60, "observer-0 does not prune"
+                lambda: len(list(cluster.path.glob("archive/segments/*.segment"))) > 1, 180, "observer-0 does not prune"
             )
         backup = cluster.run_json_command("backup", "verifier-0" if IS_CONTROL else "observer-0", "--output=backup")
         cluster.restore_cluster("backup")

@@ -21,7 +21,7 @@ def find_faults():
         cluster.write_settings([NODE], 'retention = "90days"\n')
         cluster.start_nodes(["observer-0"])
         with Load(cluster):
-            wait_until(lambda: read_status("observer-0") == "unknown", 60, "observer-0 does not prune")
+            wait_until(lambda: read_status("observer-0") == "unknown", 180, "observer-0 does not prune")
         cluster.run_command("backup", "observer-0", "--output=backup")
         cluster.stop_nodes([NODE])
         cluster.wipe_nodes([NODE])

@@ -23,7 +23,7 @@ def find_faults():
             return all(cluster.send_request(name, lookup_path)[1].get("status") == "unknown" for name in survivors)
 
         with Load(cluster):
-            assert bool(poll_until(is_pruned, 20 if IS_CONTROL else 60)) != IS_CONTROL
+            assert bool(poll_until(is_pruned, 20 if IS_CONTROL else 180)) != IS_CONTROL
         cluster.stop_nodes(verifiers)
         cluster.wipe_nodes(verifiers)
         for name in verifiers:

@@ -33,6 +33,8 @@ def find_faults():
         cluster.start_all()
         cluster.run_command("backup", OBSERVER, "--output=backup")
         commit_until_archived(1)
+        # The node removes its own file after it has written the archive's manifest.
+        cluster.wait_until_pruned([OBSERVER], get_archived_height())
         sealed_height = get_archived_height()
         if not IS_CONTROL:
             trigger.touch()

@@ -5,7 +5,6 @@ Trigger: the only surviving disk is that of a stopped observer, and it is one ep
 """
 
 import json
-import time
 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import start_cluster
@@ -19,7 +18,8 @@ def find_faults():
             cluster.change_epoch("--limit=max_holds=9000000")
         payment = cluster.submit_transfer(500)
         assert payment["status"] == "committed", payment
-        time.sleep(2)
+        # This waits until the observer's disk holds the payment.
+        cluster.run_command("backup", "observer-0", "--output=unused")
         cluster.run_command("cluster", "down")
         verifiers, sequencers = cluster.list_nodes("verifier"), cluster.list_nodes("sequencer")
         cluster.wipe_nodes(verifiers + sequencers)

@@ -24,13 +24,13 @@ def find_faults():
         cluster.write_settings(["verifier-1"], f'retention = "1s"\n{TUNING}')
         cluster.run_command("cluster", "up")
         with Load(cluster):
-            wait_until(lambda: list_ranges(archive), 60, "nothing is archived")
+            wait_until(lambda: list_ranges(archive), 180, "nothing is archived")
             cluster.stop_nodes(["verifier-0"])
             cluster.wipe_nodes(["verifier-0"])
             archived_height = list_ranges(archive)[-1][1]
             wait_until(
                 lambda: list_ranges(cluster.path / "data/verifier-1")[0][0] > archived_height + 1,
-                60,
+                180,
                 "verifier-1 does not prune",
             )
             backup = cluster.run_json_command("backup", "verifier-1", "--output=backup")

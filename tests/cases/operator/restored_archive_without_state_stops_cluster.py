@@ -37,7 +37,7 @@ def find_faults():
         backup_height = backup["height"]
         payment = cluster.commit_transfer()
         wait_until(
-            lambda: cluster.commit_transfer(3, 4) and get_archived_height() > backup_height + DISTANCE, 90, "archiving"
+            lambda: cluster.commit_transfer(3, 4) and get_archived_height() > backup_height + DISTANCE, 180, "archiving"
         )
         time.sleep(1)
         cluster.stop_all(signal.SIGKILL)

@@ -12,6 +12,14 @@ from operator_support import Load, start_cluster
 KEEPER = "verifier-4"
 
 
+def is_removal_waiting(cluster):
+    """The error names only the cause of the last survey, in which a slow node may have given no answer."""
+    result = cluster.run_command("epoch", "submit", "proposal.json", "approval.json", "--timeout=4s", check=False)
+    assert result.returncode != 0, result
+    print(result.stderr.strip().splitlines()[-1][:400])
+    return f"not safe without {KEEPER}" in result.stderr
+
+
 def find_faults():
     with start_cluster("--id-window-after=4s", "--id-window-before=1s", verifiers=5, observers=0) as cluster:
         others = [name for name in cluster.list_nodes() if name != KEEPER]
@@ -27,9 +35,8 @@ def find_faults():
                 "the nodes with retention do not prune",
             )
         assert cluster.send_request(KEEPER, lookup_path)[1]["status"] == "committed"
-        result = cluster.change_epoch(f"--remove={KEEPER}", timeout="4s", check=False)
-        assert f"not safe without {KEEPER}" in result.stderr, result
-        print(result.stderr.strip().splitlines()[-1][:400])
+        cluster.change_epoch(f"--remove={KEEPER}", submit_options=["--no-wait"])
+        wait_until(lambda: is_removal_waiting(cluster), 60, f"the removal does not wait for {KEEPER}")
 
         start_time = time.monotonic()
         if not IS_CONTROL:

@@ -9,6 +9,8 @@ from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from record_support import build_transfer, create_cluster
 
 DISSENTER, SEQUENCERS = "verifier-0", ("sequencer-0", "sequencer-1")
+# A stall can cost an honest sequencer its turns for minutes, and the gateway repeats the sequencers' problems.
+UNRELATED_KINDS = {"sequencer_skipped", "node_report"}
 
 
 def restart_dissenter(cluster, binary):
@@ -42,7 +44,7 @@ def find_faults():
         wait_until(lambda: cause_dissent(cluster), 90, "the dissent is reported")
         restart_dissenter(cluster, record_support.BINARY)
         wait_until(
-            lambda: not any(list_problem_kinds(cluster, name) for name in cluster.servers),
+            lambda: all(UNRELATED_KINDS.issuperset(list_problem_kinds(cluster, name)) for name in cluster.servers),
             60,
             "no server has a problem",
         )
@@ -55,6 +57,8 @@ def find_faults():
         time.sleep(3)
         faults = []
         for name in SEQUENCERS:
+            # A stalled disk makes a sequencer unready too, but only until the next block.
+            poll_until(lambda: "no_quorum" not in list_problem_kinds(cluster, name), 30)
             kinds, causes = list_problem_kinds(cluster, name), list_report_causes(cluster, name)
             status_code = cluster.send_request(name, "/health/ready")[0]
             if status_code != 200 or "quarantine" in kinds or "blocking_dissent" in causes:

@@ -21,6 +21,9 @@ def find_faults():
         key = None if IS_CONTROL else "order-17"
         payment = build_transfer(cluster.generate_id(), idempotency_key=key)
         height = cluster.submit_operations([payment])[0]["height"]
+        # A node keeps 512 blocks in memory, even if it has pruned them.
+        for _ in range(512):
+            cluster.submit_operations([build_transfer(cluster.generate_id(), 1)])
 
         def is_pruned(name):
             cluster.submit_operations([build_transfer(cluster.generate_id(), 1)])

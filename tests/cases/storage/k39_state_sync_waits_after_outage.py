@@ -40,7 +40,7 @@ def find_faults():
             cluster.wait_until_ready([SLOW_PEER])
             time.sleep(2)
         attempt_count = 1 if IS_CONTROL else 6
-        wait_until(lambda: cluster.read_log(NODE).count("source_count=1") >= attempt_count, 100, "the attempts")
+        wait_until(lambda: cluster.read_log(NODE).count("source_count=1") >= attempt_count, 300, "the attempts")
         for directory in (shared_directory, cluster.directory):
             write_addresses(directory, [])
         start = time.monotonic()

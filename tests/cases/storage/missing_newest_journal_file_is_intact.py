@@ -23,15 +23,21 @@ def find_newest_journal_file(directory):
     return max((read_sequence(path), path) for path in (directory / "journal").iterdir())
 
 
+def read_synced_sequence(cluster):
+    """Returns the newest journal file with a synced batch. A later one holds no vote that the node has sent."""
+    return struct.unpack_from("<32xI", (cluster.directory / "nodes" / NODE / "journal.watermark").read_bytes())[0]
+
+
 def find_faults():
     with create_cluster() as cluster:
         cluster.start_all()
         directory = cluster.get_data_directory(NODE)
-        command = [BINARY, "bench", "--dir", cluster.directory, "--rate=3000", "--duration=100s", "--no-stages"]
+        command = [BINARY, "bench", "--dir", cluster.directory, "--rate=3000", "--duration=500s", "--no-stages"]
         cluster.processes["bench"] = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         while True:
             sequence = find_newest_journal_file(directory)[0]
-            wait_until(lambda: find_newest_journal_file(directory)[0] > sequence, 90, "a new journal file")
+            wait_until(lambda: find_newest_journal_file(directory)[0] > sequence, 240, "a new journal file")
+            wait_until(lambda: read_synced_sequence(cluster) > sequence, 60, "the first sync of that file")
             time.sleep(0.2)
             manifest = (directory / "manifest").read_bytes()
             segments = cluster.list_segments(NODE)

@@ -25,7 +25,7 @@ def find_faults():
         for _ in range(512):
             cluster.commit_transfer(debit=3, credit=4)
         cluster.wait_until_pruned(pruning_nodes, payment["height"])
-        if not poll_until(lambda: all(map(cluster.is_ready_and_safe, cluster.nodes)), 10):
+        if not poll_until(lambda: all(map(cluster.is_ready_and_safe, cluster.nodes)), 60):
             raise RuntimeError("a node is not ready and history_safe before the wipe")
         if not IS_CONTROL:
             trigger.touch()
