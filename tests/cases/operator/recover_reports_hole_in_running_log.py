@@ -1,6 +1,6 @@
 """`recover` must not advise giving up the blocks of a whole log.
 
-Trigger: an idle log advances during dry runs of `recover`, and the nodes offer the state of each new head a little late.
+Trigger: an idle log advances during dry runs of `recover`, and the nodes offer the state of a new head late.
 With `--control` the log has stopped.
 """
 
