@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
+from proof_checks import look_up_receipt, renew_documents
 from test_history_gate import OPTIONS, SHORT_ID_WINDOW, lose_first_blocks
 from test_tools_import_batches import Payroll
 from test_tools_sink import RunningSink
@@ -25,7 +26,10 @@ def cluster(tmp_path_factory):
 @pytest.fixture(scope="module", params=[True, False], ids=["retention", "removed_retention"])
 def pruned_cluster(tmp_path_factory, request):
     with start_cluster(tmp_path_factory.mktemp("pruned"), *OPTIONS, *SHORT_ID_WINDOW) as cluster:
-        lose_first_blocks(cluster, commit_payment(cluster, "verifier-0"), keep_retention=request.param)
+        height = commit_payment(cluster, "verifier-0")
+        [entry] = cluster.fetch_json("/v1/log?from=0&limit=1")["entries"]
+        cluster.pruned_receipt = look_up_receipt(cluster, entry["id"])
+        lose_first_blocks(cluster, height, keep_retention=request.param)
         cluster.run_command("cluster", "up")
         yield cluster
 
@@ -169,6 +173,21 @@ def test_backup_of_a_pruned_log_names_its_first_height(pruned_cluster, tmp_path)
     assert 1 < summary["first_height"] <= height <= summary["height"]
     error = pruned_cluster.run_failing_command("audit", "--archive", tmp_path)
     assert f"begins at height {summary['first_height']}" in error and "invalid" not in error
+
+
+@pytest.mark.parametrize("pruned_cluster", [True], ids=["retention"], indirect=True)
+def test_receipt_of_a_pruned_block_is_not_still_valid_while_a_node_that_may_hold_it_is_down(pruned_cluster):
+    def list_counts():
+        sources = [[], ["--url", pruned_cluster.urls["gateway"]]]
+        results = [renew_documents(pruned_cluster, [pruned_cluster.pruned_receipt], *source)[0] for source in sources]
+        return [[json.loads(it.stdout)[f"{name}_count"] for name in ("still_valid", "unavailable")] for it in results]
+
+    pruned_cluster.run_command("cluster", "stop", "verifier-3")
+    try:
+        assert list_counts() == [[0, 1]] * 2
+    finally:
+        pruned_cluster.run_command("cluster", "up")
+    wait_until(lambda: list_counts() == [[1, 0]] * 2, "the gateway reaches every node")
 
 
 def test_feed_and_import_stop_if_their_blocks_were_pruned_meanwhile(tmp_path):

@@ -138,7 +138,8 @@ impl BatchRenewer<'_> {
     }
 }
 
+/// Returns `false` while a node that did not answer may hold the block, because it may differ from the proof's.
 fn is_pruned(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(ReadError::Pruned { .. }))
-        || matches!(error.downcast_ref(), Some(QueryError::Pruned(_) | QueryError::PossiblyPruned(_)))
+    matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: true, .. }))
+        || matches!(error.downcast_ref(), Some(QueryError::Pruned(_)))
 }
