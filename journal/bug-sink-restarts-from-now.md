@@ -15,6 +15,9 @@ The record's name had the system identifier, which a logical replica does not sh
 write the record only warned. It now writes it before it creates the table, and otherwise stops and names the position. An independent test of that found that
 `--from oldest` on a new server took the record of an earlier `--from now`, so it takes the lower of the two.
 
+The independent test of the clients at 766eaa6f read that the crash of one PostgreSQL backend changes neither the timeline nor the start time. With
+`synchronous_commit = off` it can lose a new table, and a restarted sink then skipped entries. The sink now commits the creation synchronously.
+
 **Cost:** A new server at the same addresses counts as a failover. A first run with `--from now` or `oldest` needs a writable `--dir`. If that directory is lost with the table, nothing tells a restart from a first run, so only
 a numeric `--from` covers it, as it does a logical replica under other addresses. A server
 that hides its timeline, or has restarted since the sink last ran, makes a dropped table start at its earlier position.

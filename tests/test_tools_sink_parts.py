@@ -1,6 +1,7 @@
 """The sink outlasts a database that is slower than its timeout, or that loses the table."""
 
 import shutil
+import subprocess
 
 import pytest
 from local_cluster import make_transfer, start_cluster
@@ -78,6 +79,25 @@ def test_missing_table_starts_at_the_new_present_only_on_the_same_server(tmp_pat
         postgres_server.start_server()
         cluster.run_command(*arguments)
         assert postgres_server.run_query("SELECT position FROM attestlog_entries") == ["1"]
+
+
+def test_new_table_outlives_the_crash_of_a_backend_with_asynchronous_commits(tmp_path, postgres_server):
+    server, arguments = postgres_server, ["sink", "--database", postgres_server.url, "--from=now", "--once"]
+    settings = "synchronous_commit = off\nwal_writer_delay = 10s\n"
+    (server.directory / "data" / "postgresql.auto.conf").write_text(settings)
+    with start_cluster(tmp_path, *ONE_VERIFIER) as cluster:
+        server.crash_server()
+        server.start_server()
+        # The WAL writer flushes the first commit at once, and then waits for wal_writer_delay.
+        cluster.run_command(*arguments, "--table=first")
+        cluster.run_command(*arguments)
+        with pytest.raises(subprocess.CalledProcessError):
+            server.run_query("COPY (SELECT) TO PROGRAM 'kill -9 $PPID'")
+        cluster.submit_transfers(make_transfer(1, 2, 1))
+        log_path = server.directory / "server.log"
+        wait_until(lambda: "ready to accept" in log_path.read_text().partition("reinitializing")[2], "it has recovered")
+        cluster.run_command(*arguments)
+        assert server.run_query("SELECT position FROM attestlog_entries") == ["0"]
 
 
 def test_linked_group_that_outlasts_the_timeout_is_stored(tmp_path, postgres_server):

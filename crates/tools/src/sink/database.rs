@@ -139,9 +139,12 @@ impl Database {
         TableStart { parent, position }: TableStart,
     ) -> Result<()> {
         let Self { session, entry_table, cursor_table } = self;
+        // A crash of one server process can lose an asynchronous commit, which would look like a deliberate DROP.
         let statements = format!(
             "CREATE TABLE {entry_table} ({}); CREATE TABLE {cursor_table} {CURSOR_TABLE_DEFINITION};
-             INSERT INTO {cursor_table} VALUES ('{}', {}, '{}', {position}, 0, 0, {position})",
+             INSERT INTO {cursor_table} VALUES ('{}', {}, '{}', {position}, 0, 0, {position});
+             SELECT set_config('synchronous_commit', 'local', true)
+             WHERE current_setting('synchronous_commit') = 'off'",
             list_column_definitions().join(", "),
             genesis_header.cluster_id,
             parent.height,
