@@ -110,6 +110,10 @@ class Cluster:
     def get_status(self, name):
         return self.send_request(name, "/v1/status")[1]
 
+    def wait_for_height(self, name):
+        """Returns the final height of `name`, which its status omits while it catches up."""
+        return wait_until(lambda: self.get_status(name).get("height"), 60, f"{name} states a final block")
+
     def is_ready(self, name):
         return self.send_request(name, "/health/ready")[0] == 200
 

@@ -17,7 +17,7 @@ def find_faults():
         cluster.start_servers("sequencer-0", binary=find_binary("ATTESTLOG_FAULT_BIN"))
         cluster.start_servers(*cluster.verifiers, "gateway")
         cluster.wait_for_ready(*cluster.verifiers, "gateway")
-        height = wait_until(lambda: cluster.get_status("verifier-0").get("height"), 60, "a final block") + 10
+        height = cluster.wait_for_height("verifier-0") + 10
         cluster.write_faults("sequencer-0", crash_point={"height": height, "stage": "proposal", "recipient_count": 1})
         process = cluster.processes["sequencer-0"]
 

@@ -29,9 +29,9 @@ def find_faults():
                     "recover", name, "--accept-risk", "--without", ",".join(WIPED_VERIFIERS), host=name
                 ).stdout.strip()
             )
-        height, start_time = cluster.get_status("verifier-2")["height"], time.monotonic()
+        height, start_time = cluster.wait_for_height("verifier-2"), time.monotonic()
         cluster.start_servers(*WIPED_VERIFIERS)
-        wait_until(lambda: cluster.get_status("verifier-2")["height"] > height, 60, "the log resumes")
+        wait_until(lambda: cluster.get_status("verifier-2").get("height", 0) > height, 60, "the log resumes")
         duration = time.monotonic() - start_time
         print(f"the log resumed after {duration:.1f} s")
         return (

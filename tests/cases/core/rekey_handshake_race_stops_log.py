@@ -99,8 +99,8 @@ def find_faults():
         time.sleep(0.3)
         outbound.is_refusing = False
 
-        height = cluster.get_status(SEQUENCER)["height"]
-        if poll_until(lambda: cluster.get_status(SEQUENCER)["height"] > height, RESUME_TIMEOUT_SECONDS):
+        height = cluster.wait_for_height(SEQUENCER)
+        if poll_until(lambda: cluster.get_status(SEQUENCER).get("height", 0) > height, RESUME_TIMEOUT_SECONDS):
             return []
         problem = cluster.get_status(SEQUENCER).get("problem")
         return [

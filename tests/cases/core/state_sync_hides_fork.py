@@ -62,7 +62,9 @@ def find_faults():
         cluster.run_command("backup", "verifier-0", "--output", backup_path, host="verifier-0")
         replaced = cluster.commit_transfer(777)
         height = replaced["height"]
-        wait_until(lambda: cluster.get_status(RETURNING_NODE)["height"] > height, 30, f"height {height} is stored")
+        wait_until(
+            lambda: cluster.get_status(RETURNING_NODE).get("height", 0) > height, 30, f"height {height} is stored"
+        )
         cluster.stop_processes(RETURNING_NODE, signal_number=signal.SIGTERM)
         cluster.stop_processes(*cluster.processes)
 

@@ -42,7 +42,9 @@ def find_faults(change_epoch=change_limit):
             cluster.run_command("transfer", "--debit=3", "--credit=4", "--amount=1")
 
             def list_problems():
-                return [problem["kind"] for problem in cluster.get_status("gateway")["problems"]]
+                # The gateway waits up to 3 s for a head, which is also the timeout of `get_status`.
+                status = wait_until(lambda: cluster.get_status("gateway"), 60, "the gateway has no status")
+                return [problem["kind"] for problem in status["problems"]]
 
             poll_until(lambda: "log_changed" in list_problems() and feed.poll() is not None, 45)
             faults = ["the feed still runs after 45 s"] if feed.poll() is None else []

@@ -18,7 +18,7 @@ def find_faults():
         cluster.change_epoch("--limit=max_holds=9000000")
         replaced_height = cluster.submit_transfer()["height"]
         observer_directory = cluster.root / "observer"
-        excluded = ["data", "verifier-*", "sequencer-*", "*.tmp", *(["epochs.bin"] if IS_CONTROL else [])]
+        excluded = ["data", "verifier-*", "sequencer-*", ".tmp*", *(["epochs.bin"] if IS_CONTROL else [])]
         shutil.copytree(cluster.path, observer_directory, ignore=shutil.ignore_patterns(*excluded))
         cluster.restore_cluster("backup")
         wait_until(

@@ -33,7 +33,8 @@ def find_faults():
         cluster.start_all()
         for _ in range(70):
             cluster.submit_operations([build_transfer(cluster.generate_id(), 1) for _ in range(8000)])
-        height = read_status(cluster, "observer-0")["height"]
+        # A status omits the head while its node catches up.
+        height = wait_until(lambda: read_status(cluster, "observer-0").get("height"), 60, "observer-0 has a head")
         for name in (name for name in cluster.nodes if name.startswith("verifier")):
             wait_until(
                 lambda: read_status(cluster, name)["history_start_height"] > height,

@@ -57,12 +57,11 @@ def find_faults():
         time.sleep(3)
         faults = []
         for name in SEQUENCERS:
-            # A stalled disk makes a sequencer unready too, but only until the next block.
-            poll_until(lambda: "no_quorum" not in list_problem_kinds(cluster, name), 30)
             kinds, causes = list_problem_kinds(cluster, name), list_report_causes(cluster, name)
-            status_code = cluster.send_request(name, "/health/ready")[0]
-            if status_code != 200 or "quarantine" in kinds or "blocking_dissent" in causes:
-                faults.append(f"{name}: /health/ready is {status_code}, problems are {kinds}, reports are {causes}")
+            # A stall makes a sequencer unready too, with `no_quorum` or `replay`, until it has the next block.
+            is_ready = bool(poll_until(lambda: cluster.send_request(name, "/health/ready")[0] == 200, 30))
+            if not is_ready or "quarantine" in kinds or "blocking_dissent" in causes:
+                faults.append(f"{name}: readiness is {is_ready}, problems are {kinds}, reports are {causes}")
         return faults
 
 

@@ -33,7 +33,9 @@ def find_faults():
 
         write_addresses(shared_directory, [NODE])
         for name in (SLOW_PEER, NODE):
-            cluster.directory = shutil.copytree(shared_directory, cluster.root / name, ignore=lambda *_: ["data"])
+            # The running nodes rename their temporary files during the copy.
+            ignore = shutil.ignore_patterns("data", ".tmp*")
+            cluster.directory = shutil.copytree(shared_directory, cluster.root / name, ignore=ignore)
             (cluster.directory / "data").symlink_to(shared_directory / "data")
             write_addresses(cluster.directory, set(cluster.nodes) - {NODE, SLOW_PEER} if name == NODE else [])
             cluster.start_process(name)
