@@ -175,16 +175,19 @@ impl Reader {
         if result.is_err() && has_empty_reply { Ok(None) } else { result }
     }
 
+    /// `follows_invalid_reply` applies to the first batch, as in `fetch_batch`.
     async fn prefetch_blocks(
         self,
         mut position: StreamPosition,
+        mut follows_invalid_reply: bool,
         batches: mpsc::Sender<Result<FetchedBatch, ReadError>>,
     ) {
         // The first poll does not wait, so that a cursor above the end of the log is reported at once.
         let (mut last_node, mut wait_ms) = (None, 0);
         while let Ok(permit) = batches.reserve().await {
-            match self.fetch_batch(position, wait_ms, last_node).await {
+            match self.fetch_batch(position, wait_ms, last_node, follows_invalid_reply).await {
                 Ok(Some(batch)) => {
+                    follows_invalid_reply = false;
                     position = StreamPosition::from_last_header(&batch.finality.header);
                     // A node could answer just before each hedge, with less than the log has grown.
                     let is_current = is_recent(&batch.finality.header, self.get_time_us());
@@ -199,14 +202,19 @@ impl Reader {
         }
     }
 
-    /// Returns the blocks at `position`, or `None` if the log still ends there.
+    /// Returns the blocks at `position`, or `None` if the log still ends there. If it `follows_invalid_reply`, it checks
+    /// the bodies before it accepts a reply, and so goes on to every node. Demotion alone may choose a liar each time.
     async fn fetch_batch(
         &self,
         position: StreamPosition,
         wait_ms: u32,
         first_choice: Option<NodeIndex>,
+        follows_invalid_reply: bool,
     ) -> Result<Option<FetchedBatch>, ReadError> {
         let start_decoding = |node, blocks: Vec<Bytes>, finality| {
+            if follows_invalid_reply {
+                decode_blocks(blocks.clone())?;
+            }
             let parent_hash = decode_header(&blocks[0])?.parent_hash;
             Ok(FetchedBatch {
                 node,
@@ -252,11 +260,12 @@ impl BlockStream {
     /// Waits for the next blocks for as long as a quorum confirms that there are none. After an error, calling
     /// it again resumes at the same height, but [`ReadError::LogChanged`] is permanent. Cancel safe.
     pub async fn read_batch(&mut self) -> Result<BlockBatch, ReadError> {
-        let mut remaining_attempts = self.reader.get_attempt_limit();
+        let (mut remaining_attempts, mut is_invalid) = (self.reader.get_attempt_limit(), false);
         loop {
             let (reader, position) = (&self.reader, self.position);
-            let prefetcher =
-                self.prefetcher.get_or_insert_with(|| Prefetcher::start(reader.clone(), position));
+            let prefetcher = self
+                .prefetcher
+                .get_or_insert_with(|| Prefetcher::start(reader.clone(), position, is_invalid));
             match prefetcher.take_batch(reader).await {
                 Ok(batch) => {
                     self.position = StreamPosition::from_last_header(&batch.finality.header);
@@ -265,8 +274,7 @@ impl BlockStream {
                 Err(error) => {
                     self.prefetcher = None;
                     remaining_attempts -= 1;
-                    let is_invalid =
-                        matches!(error, ReadError::Node { error: NodeError::InvalidReply(_), .. });
+                    is_invalid = matches!(error, ReadError::Node { error: NodeError::InvalidReply(_), .. });
                     if !is_invalid || remaining_attempts == 0 {
                         return Err(error);
                     }
@@ -277,10 +285,10 @@ impl BlockStream {
 }
 
 impl Prefetcher {
-    fn start(reader: Reader, position: StreamPosition) -> Self {
+    fn start(reader: Reader, position: StreamPosition, follows_invalid_reply: bool) -> Self {
         let (sender, batches) = mpsc::channel(PREFETCHED_BATCH_COUNT);
         let mut task = JoinSet::new();
-        task.spawn(reader.prefetch_blocks(position, sender));
+        task.spawn(reader.prefetch_blocks(position, follows_invalid_reply, sender));
         Self { batches, current: None, _task: task }
     }
 

@@ -95,9 +95,10 @@ impl Reader {
 
     /// Only the next header shows that a block is the last one at or before `time_us`.
     async fn read_finality_at_time(&self, time_us: u64) -> Result<FinalityProof, ReadError> {
-        let mut remaining_attempts = self.get_attempt_limit();
+        // Demotion alone may choose a liar each time.
+        let mut liars = Vec::new();
         loop {
-            let (node, proof) = self.query_finality(BlockSelector::TimeUs(time_us)).await?;
+            let (node, proof) = self.query_finality_except(BlockSelector::TimeUs(time_us), &liars).await?;
             let next_header =
                 match proof.descendants.first().filter(|next| next.height == proof.header.height + 1) {
                     Some(header) => *header,
@@ -109,8 +110,8 @@ impl Reader {
                 return Ok(proof);
             }
             self.get_connection(node).demote_node();
-            remaining_attempts -= 1;
-            if remaining_attempts == 0 {
+            liars.push(node);
+            if liars.len() >= self.get_attempt_limit() {
                 return Err(self.make_node_error(node, make_mismatch_error()));
             }
         }
@@ -125,9 +126,19 @@ impl Reader {
         &self,
         selector: BlockSelector,
     ) -> Result<(NodeIndex, FinalityProof), ReadError> {
+        self.query_finality_except(selector, &[]).await
+    }
+
+    async fn query_finality_except(
+        &self,
+        selector: BlockSelector,
+        excluded_nodes: &[NodeIndex],
+    ) -> Result<(NodeIndex, FinalityProof), ReadError> {
         let min_height = self.get_min_height();
-        let judge =
-            |node, reply| Ok(Verdict::Accept((node, self.check_finality(selector, min_height, reply)?)));
+        let judge = |node, reply| {
+            check_match(!excluded_nodes.contains(&node))?;
+            Ok(Verdict::Accept((node, self.check_finality(selector, min_height, reply)?)))
+        };
         self.query_nodes(min_height, Query::Finality(selector), None, judge).await
     }
 

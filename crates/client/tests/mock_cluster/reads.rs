@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use attestlog_client::{LookupResult, NodeError, ReadError, Reader, Submitter, SubmitterConfig};
 use attestlog_types::state::StateChunk;
-use attestlog_types::wire::{Answer, BlockSelector, QueryError, QueryReply};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{AccountMultiproof, FinalityProof};
 
 use crate::chain::Chain;
@@ -240,4 +240,47 @@ async fn minority_cannot_make_a_committed_id_pending() {
     cluster.set_query_handler(MAJORITY, |_, _, _| Some(Err(QueryError::NotReady)));
     let result = cluster.create_reader().with_min_height(0).lookup_id(transfer.id).await.unwrap();
     assert!(matches!(result, LookupResult::Unconfirmed), "{result:?}");
+}
+
+/// `MAJORITY` is honest afterwards. Each reader begins at a random node.
+async fn create_reader_with_demoted_majority(cluster: &MockCluster) -> Reader {
+    let reader = cluster.create_reader();
+    cluster.set_query_handler(MAJORITY, |chain, node, query| match query {
+        Query::Blocks { .. } => Some(chain.answer_query(node, &Query::CommitHeight)),
+        _ => Some(chain.answer_query(node, query)),
+    });
+    for node in MAJORITY {
+        reader.with_pinned_node(node).read_blocks(1, 1 << 20, Duration::ZERO).await.unwrap_err();
+    }
+    cluster.set_query_handler(MAJORITY, |chain, node, query| Some(chain.answer_query(node, query)));
+    reader
+}
+
+#[tokio::test]
+async fn block_stream_reaches_demoted_honest_nodes_past_liars_with_invalid_bodies() {
+    let cluster = start_with_payment();
+    cluster.tamper_with_replies(|_, _, reply| {
+        if let Answer::Blocks { blocks, .. } = &mut reply.answer {
+            blocks.iter_mut().for_each(|bytes| *bytes = [&bytes[..], &[0]].concat().into());
+        }
+    });
+    for _ in 0..4 * ROTATION_LENGTH {
+        let mut stream = create_reader_with_demoted_majority(&cluster).await.stream_blocks(1);
+        assert_eq!(stream.read_batch().await.unwrap().blocks[0].get_height(), 1);
+    }
+}
+
+#[tokio::test]
+async fn time_selector_reaches_demoted_honest_nodes_past_liars_with_an_earlier_block() {
+    let cluster = start_with_payment();
+    (0..2).for_each(|_| cluster.commit_operations(vec![create_transfer(5)]));
+    let selector = BlockSelector::TimeUs(cluster.lock_chain().blocks[2].get_header().timestamp_us);
+    cluster.set_query_handler(cluster.iter_untrusted_nodes(), move |chain, node, query| {
+        let lie = Query::Finality(BlockSelector::Height(2));
+        Some(chain.answer_query(node, if *query == Query::Finality(selector) { &lie } else { query }))
+    });
+    for _ in 0..4 * ROTATION_LENGTH {
+        let reader = create_reader_with_demoted_majority(&cluster).await;
+        assert_eq!(reader.read_finality(selector).await.unwrap().header.height, 3);
+    }
 }
