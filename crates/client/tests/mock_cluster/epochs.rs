@@ -12,6 +12,7 @@ use attestlog_types::{Action, NodeIndex, Operation};
 
 use crate::chain::Chain;
 use crate::cluster::*;
+use crate::timers::discount_stalls;
 
 /// Holds 1 of the 7 stake of epoch 1.
 const FAULTY_VERIFIER: NodeIndex = 0;
@@ -72,6 +73,7 @@ async fn retired_keys_give_a_client_of_a_later_epoch_no_false_receipt_or_expiry(
 
 #[tokio::test]
 async fn checkpoint_protects_a_client_that_has_only_the_genesis() {
+    let _timers = discount_stalls();
     let (cluster, second_history, transfers) = create_histories();
     serve_second_history(&cluster, second_history, true);
     let unprotected = cluster.create_reader().with_min_height(0).with_pinned_node(MAJORITY[0]);
@@ -138,6 +140,7 @@ async fn submitter_learns_an_epoch_from_a_receipt() {
 
 #[tokio::test]
 async fn fresh_read_covers_the_boundary_that_the_new_verifiers_have_not_signed() {
+    let _timers = discount_stalls();
     let cluster = MockCluster::start();
     cluster.lock_chain().end_epoch(|config| config.nodes.retain(|node| !MAJORITY.contains(&node.id)));
     let boundary_height = cluster.lock_chain().get_height();
@@ -155,6 +158,7 @@ async fn fresh_read_covers_the_boundary_that_the_new_verifiers_have_not_signed()
 /// The current members are silent, so the reader never hears of epoch 1.
 #[tokio::test]
 async fn third_of_a_past_epoch_gives_no_false_expiry_without_a_quorum() {
+    let _timers = discount_stalls();
     let (cluster, second_history, [paid, _]) = create_histories();
     let committee = cluster.keys.genesis.get_first_committee().clone();
     let liar = MAJORITY[1];
@@ -244,6 +248,7 @@ async fn is_hold_denied_by_retired_keys(is_isolated: bool) -> bool {
 
 #[tokio::test]
 async fn third_of_a_past_epoch_denies_no_hold_while_a_current_node_is_reachable() {
+    let _timers = discount_stalls();
     assert!(!is_hold_denied_by_retired_keys(false).await);
 }
 

@@ -8,6 +8,7 @@ use attestlog_types::wire::{Answer, Refusal, ServerMessage};
 use attestlog_types::{Envelope, Operation, Permissions};
 
 use crate::cluster::*;
+use crate::timers::discount_stalls;
 
 #[tokio::test]
 async fn outcomes_keep_their_order_and_have_portable_receipts() {
@@ -29,6 +30,7 @@ async fn outcomes_keep_their_order_and_have_portable_receipts() {
 
 #[tokio::test]
 async fn concurrent_submissions_share_envelopes_without_splitting_groups() {
+    let _timers = discount_stalls();
     let cluster = MockCluster::start();
     let config =
         SubmitterConfig { max_envelope_operations: 3, timeout: LONG_TIMEOUT, ..SubmitterConfig::default() };

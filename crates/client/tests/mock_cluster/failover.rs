@@ -11,6 +11,7 @@ use attestlog_types::{Envelope, FinalityProof, NodeIndex, Operation, Phase, Resu
 
 use crate::chain::Chain;
 use crate::cluster::*;
+use crate::timers::discount_stalls;
 
 /// Submits a transfer of `amount`. Once the first sequencer has handled it with `handler`, runs `fault`
 /// and lets the second sequencer accept. Returns the outcome, having checked it against the log.
@@ -92,6 +93,7 @@ async fn sequencer_that_refuses_and_includes_is_found_out() {
 
 #[tokio::test]
 async fn lasting_refusal_ends_as_pending_with_its_cause() {
+    let _timers = discount_stalls();
     let cluster = MockCluster::start();
     for sequencer in [FIRST_SEQUENCER, SECOND_SEQUENCER] {
         cluster.set_submit_handler(sequencer, |_, request_id, _| {

@@ -10,6 +10,7 @@ use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply
 use futures_util::future::join_all;
 
 use crate::cluster::*;
+use crate::timers::discount_stalls;
 
 const SHORT_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -69,6 +70,7 @@ async fn false_commit_heights_neither_block_reads_nor_make_them_stale() {
 
 #[tokio::test]
 async fn one_honest_verifier_in_the_quorum_exposes_a_final_block() {
+    let _timers = discount_stalls();
     let cluster = MockCluster::start();
     cluster.commit_operations(vec![create_transfer(5)]);
     // `MINORITY` and verifier 4 certified block 2. `MINORITY` denies it, and verifier 3 has never seen it.

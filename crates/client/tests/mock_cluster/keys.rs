@@ -297,6 +297,8 @@ async fn keyed_call_holds_its_capacity_until_it_has_its_outcomes() {
 /// Submits `group` while the log advances, so that it has an answer even if its ids expire before they are sent.
 async fn submit_to_live_log(cluster: &MockCluster, group: Vec<Operation>) -> Vec<Outcome> {
     let submitter = cluster.start_submitter().await;
+    // A mock node announces no epoch, and an absence of an unknown epoch is invalid.
+    submitter.get_reader().search_epochs().await;
     let mut submission = std::pin::pin!(submitter.submit(group));
     loop {
         match tokio::time::timeout(Duration::from_millis(200), &mut submission).await {

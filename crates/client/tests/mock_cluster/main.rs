@@ -17,4 +17,5 @@ mod retries;
 mod silent_nodes;
 mod split_requests;
 mod stalled_log;
+mod timers;
 mod unknown_ids;

@@ -13,6 +13,7 @@ use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, Query, QueryError
 
 use crate::chain::Chain;
 use crate::cluster::*;
+use crate::timers::stop_timers;
 
 const ORIGINAL_HEIGHT: u64 = 5;
 const REPLACED_AGE_US: u64 = 60_000_000;
@@ -158,15 +159,6 @@ async fn node_that_missed_a_restore_stops_no_reader() {
 async fn is_replaced_block_read(cluster: &MockCluster) -> bool {
     let reader = cluster.create_reader().with_pinned_node(OBSERVER);
     reader.read_blocks(2, 1, Duration::ZERO).await.is_ok()
-}
-
-/// Keeps every timer from expiring until the result is dropped, so that a busy machine delays no verdict. The paused
-/// clock does not advance while a blocking task runs.
-fn stop_timers() -> impl Sized {
-    tokio::time::pause();
-    let (sender, receiver) = std::sync::mpsc::channel::<()>();
-    tokio::task::spawn_blocking(move || receiver.recv_timeout(LONG_TIMEOUT));
-    sender
 }
 
 #[tokio::test]

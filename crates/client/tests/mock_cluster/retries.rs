@@ -26,8 +26,11 @@ fn return_envelopes(cluster: &MockCluster, flags: Vec<Vec<bool>>) {
     });
 }
 
+/// Skips the empty blocks that the mock adds once its head is old.
 fn get_last_operations(cluster: &MockCluster) -> Vec<Operation> {
-    cluster.lock_chain().blocks.last().unwrap().get_body().get_operations().to_vec()
+    let chain = cluster.lock_chain();
+    let mut bodies = chain.blocks.iter().map(|block| block.get_body().get_operations());
+    bodies.rfind(|operations| !operations.is_empty()).unwrap().to_vec()
 }
 
 #[tokio::test]

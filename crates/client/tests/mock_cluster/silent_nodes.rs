@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::*;
+use crate::timers::discount_stalls;
 
 /// Half of `LONG_TIMEOUT`, for which a lookup waits for a silent node.
 const MAX_DELAY: Duration = Duration::from_secs(30);
@@ -62,6 +63,7 @@ async fn old_retry_ends_at_its_deadline_with_the_outcomes_that_are_known() {
 
 #[tokio::test]
 async fn lookup_passes_many_silent_nodes_within_its_timeout() {
+    let _timers = discount_stalls();
     let (cluster, payment) = (MockCluster::start_with_observers(24), create_transfer(1));
     cluster.commit_operations(vec![payment]);
     cluster.set_query_handler(cluster.keys.committee.get_observers(), |_, _, _| None);
