@@ -18,6 +18,7 @@ use crate::genesis_currencies::apply_genesis_accounts;
 use crate::holdings::read_all_holdings;
 
 pub const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_LISTING_COUNT: usize = 3;
 
 #[derive(Args, Debug)]
 pub struct FollowArguments {
@@ -82,13 +83,30 @@ fn is_refusal(error: &ReadError) -> bool {
 /// Returns the earliest header from which a node that answers holds the rest of the log. It tries each node's first
 /// height, because a node may lie or have pruned again.
 pub async fn read_oldest_header(reader: &Reader) -> Result<Header, ReadError> {
-    let holdings = read_all_holdings(reader).await;
-    let heights = holdings.values().filter_map(|holdings| Some(*holdings.held_ranges.last()?.start()));
+    let list_heights = async || {
+        let holdings = read_all_holdings(reader).await;
+        holdings.values().filter_map(|holdings| Some(*holdings.held_ranges.last()?.start())).collect()
+    };
+    let read_header =
+        async |height: u64| Ok(reader.read_finality(BlockSelector::Height(height.max(1))).await?.header);
+    read_lowest_height(list_heights, read_header).await
+}
+
+/// Returns the first success of `read`. It lists the heights again if all nodes have pruned theirs since the listing.
+async fn read_lowest_height<T>(
+    mut list_heights: impl AsyncFnMut() -> BTreeSet<u64>,
+    read: impl AsyncFn(u64) -> Result<T, ReadError>,
+) -> Result<T, ReadError> {
     let mut last_error = ReadError::NotFound("no node has listed its blocks".into());
-    for height in BTreeSet::from_iter(heights) {
-        match reader.read_finality(BlockSelector::Height(height.max(1))).await {
-            Ok(proof) => return Ok(proof.header),
-            Err(error) => last_error = error,
+    for _ in 0..MAX_LISTING_COUNT {
+        for height in list_heights().await {
+            match read(height).await {
+                Ok(value) => return Ok(value),
+                Err(error) => last_error = error,
+            }
+        }
+        if !matches!(last_error, ReadError::Pruned { .. }) {
+            break;
         }
     }
     Err(last_error)
@@ -292,5 +310,26 @@ impl<'a> Follower<'a> {
     pub async fn add_currencies(&self, blocks: Vec<Arc<Block>>) -> Result<RowBatch> {
         let sources: Vec<_> = blocks.iter().flat_map(|block| block.iter_currency_sources()).collect();
         Ok(RowBatch { currencies: self.read_currencies(&sources).await?, blocks })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn read_after_pruning(first_height: u64) -> Result<u64, ReadError> {
+        let mut listings = [[10, 12], [20, 22], [30, 32]].map(BTreeSet::from).into_iter();
+        let read = async |height| match height >= first_height {
+            true => Ok(height),
+            false => Err(ReadError::Pruned { message: format!("height {height}"), is_permanent: true }),
+        };
+        read_lowest_height(async || listings.next().expect("at most three listings"), read).await
+    }
+
+    #[tokio::test]
+    async fn heights_that_are_pruned_after_their_listing_are_listed_again() {
+        assert_eq!(read_after_pruning(11).await.unwrap(), 12);
+        assert_eq!(read_after_pruning(20).await.unwrap(), 20);
+        assert!(matches!(read_after_pruning(40).await, Err(ReadError::Pruned { .. })));
     }
 }

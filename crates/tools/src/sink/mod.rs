@@ -231,7 +231,8 @@ async fn open_table(
             state.from = match (lost_start, state.from) {
                 // The record may be that of an earlier table with `--from now`.
                 (Some(position), Start::Oldest) => {
-                    Start::Position(position.min(find_start(follower, Start::Oldest).await?.position))
+                    let head = follower.read_head().await?;
+                    Start::Position(position.min(follower.resolve_position(&head, Start::Oldest).await?))
                 }
                 (position, from) => position.map_or(from, Start::Position),
             };
