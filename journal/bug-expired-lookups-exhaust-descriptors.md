@@ -10,6 +10,9 @@
 
 **Failed attempt.** With one lock for all, lookups with different values of `min_height` ran their checks in series. The independent test of this fix saw 55 of 250 end as `pending` at a round trip of 40 ms.
 
+The map of these checks first had a lock of `parking_lot`, which [the packages avoid](client-bindings.md) because of `fork`. The independent test of the clients at 766eaa6f
+noticed it in the code, and it is now a standard mutex. No test reproduces that hang.
+
 **Cost.** A lookup may wait for a check that began too early, and then for one more.
 
 **Test.** `tests/cases/connectors/expired_lookups_exhaust_descriptors.py`, and `mixed_min_heights_serialize_expired_lookups.py` beside it, which needs idle cores.

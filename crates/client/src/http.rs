@@ -124,7 +124,7 @@ struct Shared {
     /// When a lookup last checked for a restore. It is locked during that check.
     lookup_check_time: Arc<CheckTime>,
     /// By `min_height`, the start of the last check that let an absence count. It is locked during such a check.
-    absence_checks: parking_lot::Mutex<HashMap<Option<u64>, Weak<CheckTime>>>,
+    absence_checks: std::sync::Mutex<HashMap<Option<u64>, Weak<CheckTime>>>,
     gateways: ServerPool,
     nodes: ServerPool,
     /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.

@@ -308,7 +308,7 @@ impl Client {
     async fn run_absence_check(&self, deadline: Instant) -> Result<(), String> {
         let call_time = Instant::now();
         let check = {
-            let mut checks = self.shared.absence_checks.lock();
+            let mut checks = self.shared.absence_checks.lock().expect("no holder panics");
             checks.retain(|_, check| check.strong_count() > 0);
             let entry = checks.entry(self.min_height).or_default();
             let check = entry.upgrade().unwrap_or_default();
