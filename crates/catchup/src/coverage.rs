@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use attestlog_types::holdings::{Holdings, PERMANENT_LIFETIME_MS, has_overlap, subtract_ranges};
+use attestlog_types::holdings::{Holdings, LogStart, PERMANENT_LIFETIME_MS, has_overlap, subtract_ranges};
 use attestlog_types::{Committee, NodeIndex, Role};
 
 /// Heights that the verifiers prune need this many logs, or one archive, which a wipe does not touch.
@@ -151,6 +151,15 @@ fn compute_majority_lifetime_ms(committee: &Committee, lifetimes: &BTreeMap<Node
     stakes.into_iter().rfind(completes_majority).map_or(0, |(lifetime_ms, _)| lifetime_ms)
 }
 
+/// Returns whether the expired blocks of `stated` are older than `lifetime_ms`, which must not exceed its own.
+/// `expired_height` alone does not show that, because it includes what an earlier, shorter `retention` pruned.
+fn has_outlived(stated: &Holdings, lifetime_ms: u64) -> bool {
+    let get_age_ms = |start: LogStart| stated.final_timestamp_us.saturating_sub(start.timestamp_us) / 1000;
+    lifetime_ms == 0
+        || has_overlap(&stated.held_ranges, &(0..=stated.expired_height))
+        || stated.log_start.is_some_and(|start| get_age_ms(start) >= lifetime_ms)
+}
+
 impl Subject {
     pub fn from_own_node(own_node: Option<NodeIndex>, holdings: &BTreeMap<NodeIndex, Holdings>) -> Self {
         let lifetime_ms = own_node.and_then(|node| holdings.get(&node)?.find_lifetime_ms());
@@ -224,7 +233,8 @@ pub(crate) fn compute_coverage(
         if lifetime_ms >= subject.lifetime_ms {
             // An archive lacks what its node pruned before the archive was configured.
             let discarded = if is_permanent { &[][..] } else { &expired };
-            let replaced = subtract_ranges([&stored, discarded].concat(), []);
+            let outdated = if has_outlived(stated, subject.lifetime_ms) { discarded } else { &[] };
+            let replaced = subtract_ranges([&stored, outdated].concat(), []);
             add_ranges(&replaced, |sum| &mut sum.replacement_stake, stake);
             add_ranges(discarded, |sum| &mut sum.expired_replacement_stake, stake);
             add_ranges(&replaced, |sum| &mut sum.replacement_count, 1);

@@ -51,14 +51,21 @@ impl HoldingsSurvey {
     /// Fails while a node that `scheduled` removes from `current` keeps heights that the others do not keep as long.
     ///
     /// A silent node may only be restarting, so it is assumed to hold every height for its last stated lifetime. An
-    /// observer that never stated one keeps them for ever. Any other such node is left to the members that know it.
-    pub fn check_handover(&self, current: &Committee, scheduled: &Arc<EpochConfig>) -> Result<(), String> {
+    /// node that has stated none to `own_node` keeps them for ever, unless it is no observer and older members can
+    /// judge it.
+    pub fn check_handover(
+        &self,
+        own_node: NodeIndex,
+        current: &Committee,
+        scheduled: &Arc<EpochConfig>,
+    ) -> Result<(), String> {
         let next = Committee::new(scheduled.clone(), *current.get_base_header());
+        let can_defer = can_defer_to_older_verifiers(own_node, &next);
         let mut remaining = self.holdings.clone();
         remaining.retain(|node, _| next.is_member(*node));
         for (node, member) in current.iter_members().filter(|(node, _)| !next.is_member(*node)) {
             let stated = self.holdings.get(&node);
-            let default_ms = (member.role == Role::Observer).then_some(PERMANENT_LIFETIME_MS);
+            let default_ms = (member.role == Role::Observer || !can_defer).then_some(PERMANENT_LIFETIME_MS);
             let lifetime_ms = self.lifetimes_ms.get(&node).copied().or(default_ms);
             let Some(lifetime_ms) = lifetime_ms else { continue };
             let kept_ranges = stated
@@ -90,6 +97,12 @@ impl HoldingsSurvey {
         }
         Ok(())
     }
+}
+
+/// The oldest verifiers with over a sixth of the stake never defer, so their objection alone prevents an activation.
+fn can_defer_to_older_verifiers(node: NodeIndex, next: &Committee) -> bool {
+    let older_stake: u64 = next.get_verifiers().filter(|it| *it < node).map(|it| next.get_stake(it)).sum();
+    !next.is_verifier(node) || older_stake > next.get_total_stake() / 6
 }
 
 /// Returns the heights up to `last_height` that leave with a node: also those that followed its statement, and those
@@ -140,7 +153,7 @@ pub fn state_readiness(
             // A survey from before the first block shows no node as a keeper.
             let survey = survey.filter(|survey| survey.last_height > 0);
             let survey = survey.ok_or("it does not know yet which blocks its peers hold")?;
-            survey.check_handover(epochs.get_latest(), config)?;
+            survey.check_handover(replica.node, epochs.get_latest(), config)?;
         }
         let holds_history = replica.chain.get_reader().count_missing_blocks() == 0;
         let timestamp_us = replica.chain.get_head().timestamp_us;
@@ -151,6 +164,7 @@ pub fn state_readiness(
 
 #[cfg(test)]
 mod tests {
+    use attestlog_types::holdings::LogStart;
     use attestlog_types::testing::{TestCluster, derive_test_key};
 
     use super::*;
@@ -175,6 +189,17 @@ mod tests {
         added_count: u16,
         edits: &[(NodeIndex, Option<Holdings>)],
     ) -> Result<(), String> {
+        check_change_on(3, &[], removed, added_count, edits)
+    }
+
+    /// `own_node` judges the change, and remembers `lifetimes_ms` of silent nodes.
+    fn check_change_on(
+        own_node: NodeIndex,
+        lifetimes_ms: &[(NodeIndex, u64)],
+        removed: &[NodeIndex],
+        added_count: u16,
+        edits: &[(NodeIndex, Option<Holdings>)],
+    ) -> Result<(), String> {
         let cluster = TestCluster::new(&[1; 4], 1, 1);
         let add_observers = |config: &EpochConfig, count| {
             let mut config = config.clone();
@@ -194,7 +219,39 @@ mod tests {
             holdings.extend(stated.clone().map(|stated| (*node, stated)));
         }
         let current = Committee::new(current.into(), *cluster.genesis.get_header());
-        HoldingsSurvey::new(holdings, 100, u64::MAX).check_handover(&current, &scheduled.into())
+        let mut survey = HoldingsSurvey::new(holdings, 100, u64::MAX);
+        survey.lifetimes_ms.extend(lifetimes_ms.iter().copied());
+        survey.check_handover(own_node, &current, &scheduled.into())
+    }
+
+    #[test]
+    fn oldest_remaining_verifier_takes_a_silent_stranger_for_a_keeper() {
+        let mut edits = Vec::from(LEAVING.map(|node| (node, Some(hold_from(41, Some(60))))));
+        edits.push((0, None));
+        assert!(check_change_on(1, &[], &[0], 0, &edits).unwrap_err().starts_with("heights 1 to 100 "));
+        assert_eq!(check_change_on(1, &[(0, 90)], &[0], 0, &edits), Ok(()));
+        for own_node in [2, 4, 5] {
+            assert_eq!(check_change_on(own_node, &[], &[0], 0, &edits), Ok(()));
+        }
+        assert_eq!(check_change_on(1, &[], &[0], 0, &[(0, None)]), Ok(()));
+    }
+
+    #[test]
+    fn raised_retention_replaces_no_block_that_was_pruned_before() {
+        let keeper = Some(Holdings { lifetime_ms: Some(700), ..hold_from(1, Some(0)) });
+        let raise_retention = |age_ms: u64| {
+            let log_start = Some(LogStart { height: 41, first_position: 0, timestamp_us: 0 });
+            let (lifetime_ms, final_timestamp_us) = (Some(800), 1000 * age_ms);
+            Some(Holdings { lifetime_ms, final_timestamp_us, log_start, ..hold_from(41, Some(40)) })
+        };
+        for keeper in [keeper, None] {
+            let check_removal = |age_ms| {
+                let edits = [(5, keeper.clone()), (6, raise_retention(age_ms))];
+                check_change_on(3, &[(5, 700)], &[5], 0, &edits)
+            };
+            assert!(check_removal(699).unwrap_err().starts_with("heights 1 to "));
+            assert_eq!(check_removal(700), Ok(()));
+        }
     }
 
     #[test]

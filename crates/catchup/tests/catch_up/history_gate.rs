@@ -214,3 +214,20 @@ fn liar_and_pruning_minority_do_not_make_a_wiped_keeper_safe() {
         assert_ne!(list_shortages(4, &nodes), [], "{liar:?}");
     }
 }
+
+/// Has pruned up to height 40 under a shorter retention, so none of its blocks has expired.
+const RAISED_RETENTION: (u64, u64, u64) = (700, 41, 40);
+
+#[test]
+fn raised_retention_of_the_verifiers_does_not_make_a_wiped_observer_safe() {
+    let observers = [(700, 1, 0), (700, 95, 0)];
+    assert_eq!(list_shortages(7, &[&[RAISED_RETENTION; 6][..], &observers].concat()), [Shortage::OwnCopy]);
+}
+
+/// Open: the observer keeps blocks no longer than the verifiers now do, so it counts as no keeper.
+#[test]
+#[should_panic(expected = "the only copy is not reported")]
+fn only_copy_of_blocks_that_a_shorter_retention_pruned_is_at_risk() {
+    let shortages = list_shortages(6, &[&[RAISED_RETENTION; 6][..], &[(700, 1, 0)]].concat());
+    assert_eq!(shortages, [Shortage::SingleCopy], "the only copy is not reported");
+}
