@@ -10,3 +10,7 @@ The files `tests/test_[a-o]*.py` were read for steps that a stall of 1 to 3 s br
 | `test_disk_errors_stop_only_their_nodes` | Another thread can log after the exit's `error:` line, which the test took for the last. | Seen, with a line that happened to match | It checks the `error:` line. |
 | `test_history.py`, `test_history_gate.py`, `test_last_copies.py`, `test_observer_replacement.py` | The setup's operation expires if the log stalls for the id window of 2 s. | Forced in two files | The setup repeats an expired operation with a new id. |
 | `test_censoring_sequencer_delays_transfer_by_one_term` | A sequencer that is listed as slow at its start has no term for 30 s, and so censors nothing. | Read | The payments continue until it has censored one. |
+
+Two runs of all these files but `test_install.py` had no failure. In the second, random processes were paused about 460 times for 1 to 2 s.
+
+The handover test with 31 verifiers is unchanged, and still needs the single signer's block within the successor's 200 ms. Eight further handovers passed at a load average of 230.
