@@ -13,8 +13,11 @@ from harness.cluster import GATEWAY, LOOPBACK, SECOND_GATEWAY, Cluster, HarnessE
 def run_second_gateway(cluster: Cluster, log_path: Path) -> Iterator[None]:
     """While the context lasts, `cluster` reaches the process as `SECOND_GATEWAY`. It gets no faults."""
     with ExitStack() as cleanup:
-        with socket.create_server((LOOPBACK, 0)) as listener:
-            address = f"{LOOPBACK}:{listener.getsockname()[1]}"
+        # The kernel assigns no other socket a bound port. The gateway can bind it too, because this one never listens.
+        reservation = cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind((LOOPBACK, 0))
+        address = f"{LOOPBACK}:{reservation.getsockname()[1]}"
         directory = cluster.create_linked_directory({cluster.get_http_address(GATEWAY): address}, cleanup)
         command = Cluster(directory, cluster.binary).build_command("gateway")
         process = subprocess.Popen(command, stderr=cleanup.enter_context(log_path.open("w")))
