@@ -165,5 +165,6 @@ def test_read_passes_over_a_server_that_sends_one_byte_at_a_time(cluster, connec
                 handler.wfile.write(b"x")
                 time.sleep(0.1)
 
-    client = connect(start_server(stall_reply, prove_freshness=None), cluster.urls["gateway"])
-    assert client.read_balance(next(unused_accounts), timeout=3) == OPENING_BALANCE
+    # The timeout is below the 7 s of one attempt, so the first server must get only its share, which is a quarter.
+    client = connect(start_server(stall_reply, prove_freshness=None), cluster.urls["gateway"], nodes=cluster.node_urls)
+    assert client.read_balance(next(unused_accounts), timeout=6) == OPENING_BALANCE

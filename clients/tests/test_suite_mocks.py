@@ -145,9 +145,10 @@ def test_stalling_server_leaves_time_for_the_next_and_is_disconnected(driver, co
                 return
         disconnections.release()
 
-    stalling, honest = start_server(stall_reply), start_server(COMMITTED)
-    assert get_statuses(driver.create_client(stalling, honest).submit(TRANSFER, timeout=3)) == ["committed"]
-    assert connect(stalling, cluster.urls["gateway"]).read_balance(1, timeout=3)
+    stalling, honest = start_server(stall_reply), [start_server(COMMITTED) for _ in range(3)]
+    # The timeouts are below those of one attempt, 12 s and 7 s, so the first server must get only its share.
+    assert get_statuses(driver.create_client(stalling, *honest).submit(TRANSFER, timeout=6)) == ["committed"]
+    assert connect(stalling, cluster.urls["gateway"], nodes=cluster.node_urls).read_balance(1, timeout=6)
     assert get_statuses(driver.create_client(stalling).submit(TRANSFER, timeout=0.2)) == ["pending"]
     with pytest.raises(ClientError, match=r"^unavailable: timeout"):
         driver.create_client(stalling).read_balance(1, timeout=0.2)
