@@ -14,3 +14,6 @@ itself was paused for up to 2.5 s every few seconds.
 | `test_slow_block_is_split_between_groups_and_resumed_inside` | Two statement timeouts take 32 s of a wait of 60 s. | Measured | The wait is 120 s. |
 | `test_secrets_are_private_and_stay_out_of_the_logs` | A running node can remove a file between the listing and `stat`. | Read from the code | It ignores a file that is gone. |
 | The mutation `change_an_entry_of_a_page` | The last page that `collect` reads is empty about once in 1,700 records. | Read from the code | It takes the last page with an entry. |
+
+Unchanged: `test_block_interval_is_timer_wait_in_the_report_the_merge_and_the_metrics` failed once, when `bench` was paused for 2.8 s of its 4 s, so that most
+payments arrived together. `test_web_page.py` counts the lines of a plot, which an unplanned gap of 2.5 s would split; that was not seen.
