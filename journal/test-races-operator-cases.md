@@ -16,6 +16,7 @@ sync of a cluster blocked for 0.5 to 2.5 s about every 5 s, and with a random no
 | `silent_verifier_leaves_with_history` | The error names only the last survey's cause. | Read | It submits until the cause is named. A success still fails. |
 | `missing_newest_journal_file_is_intact` | The file is deleted before its first sync. A file took up to 51 s, so a second attempt could outlast the load. | Measured | It waits for the watermark, and the load lasts. |
 | `package_keeps_pruned_key_pending` | Its polls produced the 512 blocks that empty the cache, in up to 66 of 90 s. | Measured | It produces them first. |
+| `k39_state_sync_waits_after_outage` | The node was only 16 blocks behind when it connected, and began no state sync. | With pauses | 300 blocks come first. |
 | `k39_state_sync_waits_after_outage`, `stale_epoch_proof_stops_restored_cluster` | A copy of a live cluster directory meets a temporary file. | Read | It ignores them. |
 | `k39_...` and nine waits for sealing, pruning, archiving or `history_safe` | The setup took up to 63% of its timeout. | Mostly measured | Longer timeouts, for the setup only |
 

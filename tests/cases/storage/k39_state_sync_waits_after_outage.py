@@ -13,6 +13,8 @@ from storage_support import create_cluster
 NODE, SLOW_PEER = "verifier-3", "verifier-0"
 UNUSED_PORT = BASE_PORT + 22
 MAX_SECONDS = 15
+# NODE learns only the height of its handshake with SLOW_PEER, and may just replay what fits in one reply of 256 blocks.
+LAG_BLOCK_COUNT = 300
 
 
 def find_faults():
@@ -39,7 +41,9 @@ def find_faults():
             (cluster.directory / "data").symlink_to(shared_directory / "data")
             write_addresses(cluster.directory, set(cluster.nodes) - {NODE, SLOW_PEER} if name == NODE else [])
             cluster.start_process(name)
-            cluster.wait_until_ready([SLOW_PEER])
+            cluster.wait_until_ready([SLOW_PEER, "gateway"])
+            for _ in range(LAG_BLOCK_COUNT if name == SLOW_PEER else 0):
+                cluster.commit_transfer()
             time.sleep(2)
         attempt_count = 1 if IS_CONTROL else 6
         wait_until(lambda: cluster.read_log(NODE).count("source_count=1") >= attempt_count, 300, "the attempts")
