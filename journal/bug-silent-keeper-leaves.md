@@ -27,3 +27,4 @@ If every member did, a new verifier could not replace a dead one in a cluster th
 **Cost.** If those verifiers never heard from a dead node, or have lost `peer-lifetimes.toml`, its removal needs `accept-loss` unless the remaining nodes keep every block.
 
 **Test.** `oldest_remaining_verifier_takes_a_silent_stranger_for_a_keeper` in `crates/catchup/src/readiness.rs`.
+The simulator has no such file, which made seed 7700076 with epochs wait for ever. It now supplies the cluster's `retention` for silent peers.
