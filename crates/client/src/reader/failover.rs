@@ -149,8 +149,17 @@ impl Reader {
                 return Ok(None);
             }
             while let Some(node) = attempt.select_next_node() {
-                let reply = self.get_connections().send_query(node, min_height, query.clone());
-                replies.push(async move { (node, reply.await) });
+                let query = query.clone();
+                replies.push(async move {
+                    let reply = match query {
+                        // Often one node holds the path, and the others' `Pruned` ends the retries of `attempt`.
+                        Query::HeaderPath { .. } => {
+                            Box::pin(self.send_query_until_admitted(node, min_height, query)).await
+                        }
+                        _ => self.get_connections().send_query(node, min_height, query).await,
+                    };
+                    (node, reply)
+                });
             }
             if replies.is_empty() && !attempt.can_retry() {
                 return Err(attempt.into_error());

@@ -109,6 +109,21 @@ impl Reader {
         }))
     }
 
+    /// Repeats `query` while `node` is overloaded. It has no timeout.
+    pub(super) async fn send_query_until_admitted(
+        &self,
+        node: NodeIndex,
+        min_height: u64,
+        query: Query,
+    ) -> Result<QueryReply, NodeError> {
+        loop {
+            match self.get_connections().send_query(node, min_height, query.clone()).await {
+                Err(NodeError::Query(QueryError::Overloaded)) => sleep(OVERLOAD_RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    }
+
     async fn collect_renewal(
         &self,
         committee: &Committee,
@@ -121,12 +136,7 @@ impl Reader {
         let min_height = committee.get_base_header().height + 1;
         let request_signature = async |node: NodeIndex| {
             let query = Query::RenewalSignature { height, proof: proof.clone() };
-            let reply = loop {
-                match self.get_connections().send_query(node, min_height, query.clone()).await {
-                    Err(NodeError::Query(QueryError::Overloaded)) => sleep(OVERLOAD_RETRY_DELAY).await,
-                    result => break result?,
-                }
-            };
+            let reply = self.send_query_until_admitted(node, min_height, query).await?;
             let Answer::RenewalSignature { header, signature } = reply.answer else {
                 return Err(make_mismatch_error());
             };

@@ -259,3 +259,23 @@ async fn third_of_a_past_epoch_denies_no_hold_to_an_isolated_reader() {
     let is_denied = async { while !is_hold_denied_by_retired_keys(true).await {} };
     assert!(tokio::time::timeout(LONG_TIMEOUT, is_denied).await.is_err(), "the hold was denied");
 }
+
+#[tokio::test]
+async fn renewal_waits_for_the_only_holder_of_a_header_while_it_is_overloaded() {
+    let (cluster, ..) = create_histories();
+    let mut refusals = 0..3;
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), move |chain, node, query| {
+        Some(match query {
+            Query::HeaderPath { .. } if node == OBSERVER && refusals.next().is_some() => {
+                Err(QueryError::Overloaded)
+            }
+            Query::HeaderPath { .. } if node == OBSERVER => chain.answer_query(node, query),
+            Query::HeaderPath { .. } | Query::RenewalSignature { proof: None, .. } => {
+                Err(QueryError::Pruned("pruned".into()))
+            }
+            _ => chain.answer_query(node, query),
+        })
+    });
+    let renewed = cluster.create_reader().renew_header(2).await.unwrap();
+    assert_eq!(renewed.header, cluster.lock_chain().prove_finality(2).header);
+}
