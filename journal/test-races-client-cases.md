@@ -1,6 +1,6 @@
 # Races in the cases of the clients, connectors and guards
 
-Each case also ran while its processes were paused at random, one or all at a time, for 0.7 s or 2.5 s.
+Four plain passes of these cases had no failure. About 450 further runs paused their processes at random, one or all at a time, for 0.3 to 2.5 s.
 
 | Case | Race | Evidence | Change |
 | --- | --- | --- | --- |
