@@ -152,11 +152,12 @@ fn compute_majority_lifetime_ms(committee: &Committee, lifetimes: &BTreeMap<Node
 }
 
 /// Returns whether the expired blocks of `stated` are older than `lifetime_ms`, which must not exceed its own.
-/// `expired_height` alone does not show that, because it includes what an earlier, shorter `retention` pruned.
+/// `expired_height` alone does not show that, because it includes what an earlier, shorter `retention` pruned, and
+/// an earlier release does not state its `retention`.
 fn has_outlived(stated: &Holdings, lifetime_ms: u64) -> bool {
     let get_age_ms = |start: LogStart| stated.final_timestamp_us.saturating_sub(start.timestamp_us) / 1000;
     lifetime_ms == 0
-        || has_overlap(&stated.held_ranges, &(0..=stated.expired_height))
+        || (stated.lifetime_ms.is_some() && has_overlap(&stated.held_ranges, &(0..=stated.expired_height)))
         || stated.log_start.is_some_and(|start| get_age_ms(start) >= lifetime_ms)
 }
 

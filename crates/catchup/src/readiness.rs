@@ -50,7 +50,7 @@ impl HoldingsSurvey {
 
     /// Fails while a node that `scheduled` removes from `current` keeps heights that the others do not keep as long.
     ///
-    /// A silent node may only be restarting, so it is assumed to hold every height for its last stated lifetime. An
+    /// A silent node may only be restarting, so it is assumed to hold every height for its last stated lifetime. A
     /// node that has stated none to `own_node` keeps them for ever, unless it is no observer and older members can
     /// judge it.
     pub fn check_handover(
@@ -120,7 +120,8 @@ fn describe_dependency(name: &str, advice: &str, heights: RangeInclusive<u64>) -
     let (first, last) = heights.into_inner();
     format!(
         "heights {first} to {last} are not safe without {name}; {advice}keep it running until the next epoch's observers \
-         have backfilled them, or give them up with `attestlog accept-loss --force --heights {first}-{last}`"
+         have backfilled them, or give them up with `attestlog accept-loss --force --heights {first}-{last}`, \
+         and after the change remove that entry from each accepted-losses.toml, or no wipe will wait for them"
     )
 }
 
@@ -252,6 +253,19 @@ mod tests {
             assert!(check_removal(699).unwrap_err().starts_with("heights 1 to "));
             assert_eq!(check_removal(700), Ok(()));
         }
+    }
+
+    #[test]
+    fn earlier_release_replaces_no_block_that_it_has_pruned() {
+        let earlier_release = Holdings { lifetime_ms: None, ..hold_from(41, Some(60)) };
+        let mut edits = Vec::from_iter((0..7).map(|node| (node, Some(earlier_release.clone()))));
+        let keep_from = |height| Some(Holdings { lifetime_ms: Some(700), ..hold_from(height, Some(0)) });
+        edits.extend([(5, keep_from(1)), (6, keep_from(90))]);
+        let message = check_change(&[5], 0, &edits).unwrap_err();
+        assert!(
+            message.starts_with("heights 1 to 40 ") && message.contains("accepted-losses.toml"),
+            "{message}"
+        );
     }
 
     #[test]
