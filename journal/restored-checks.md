@@ -17,7 +17,7 @@
 | K85 | The page's reload | It reloads five times. With the older page's sign-in, it fails on 4fc387a by "not seen". |
 | K70 | Old retries on a long log | **Not shown.** The cache has no setting, and no idle machine was free for a log beyond it. |
 | W7 | Searches with a flooding client | **It hid a fault.** With the flood, the search across sites reaches 7.2 s, and 4 of 6 seeds exceed 5 s. That is open, and expected to fail. The other four searches were not repeated. |
-| K82 | `test_flooding_members_*` | Two causes, at load averages over 300. The helper read a head that a slow gateway's status omits, and now waits for it. And a flood of empty frames is throttled only above 5% of a core, which that machine evidently did not give it. That remains. |
+| K82 | `test_flooding_members_*` | Two causes, at load averages over 300. The helper read a head that a slow gateway's status omits, and now waits for it. And a flood of empty frames is throttled only above 5% of a core, which that machine evidently did not give it. [A smaller cluster now shows it](test-races-nodes.md). |
 | K69 | Unresolved transfers after a divergence | **Cause not found.** 12 runs passed at load averages of 270 to 390, and one whose fault outlasted the generator's deadline. |
 
 ## The controls as a set

@@ -10,7 +10,7 @@ sync of a cluster blocked for 0.5 to 2.5 s about every 5 s, and with a random no
 | The same | `sequencer_skipped` outlasts the wait for no problem. | Read | That wait ignores it. |
 | `restore_across_epoch_is_not_reported` | A gateway without a head answers its status after 3 s, the request's timeout. | With pauses | It waits for a status. |
 | `k51_signed_block_passed_over` | Fixed sleeps for a fault's loading and two votes | 2 of 5 with frequent pauses | It waits for both. |
-| `k50_signed_block_replaced`, `rekey_handshake_race_stops_log`, `recover_skips_views_slowly`, `state_sync_hides_fork`, `gated_sequencer_makes_gateway_unready` | A status omits the height while its node catches up. One read of a block, or 3 s for an epoch. | Read | They wait. |
+| `k50_signed_block_replaced`, `rekey_handshake_race_stops_log`, `recover_skips_views_slowly`, `state_sync_hides_fork`, `gated_sequencer_makes_gateway_unready` | A status omits the height while its node catches up. One read of a block, or 3 s for an epoch. | Read | They wait. If its epoch takes over 3 s, `rekey_handshake_race_stops_log` may now pass without its trigger, where its setup failed. It still fails on 0.2.0. |
 | `checkpoint_start_order_exit`, `backup_without_epoch_proofs`, `recover_ignores_later_epoch_on_disk` | One node is taken to have an epoch or a payment that others confirmed. | Read | They wait for that node. |
 | `recover_ignores_archive_above_manifest` | The fault begins before the first manifest. | Read | It waits for the pruning that follows it. |
 | `silent_verifier_leaves_with_history` | The error names only the last survey's cause. | Read | It submits until the cause is named. A success still fails. |

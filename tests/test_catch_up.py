@@ -132,6 +132,9 @@ def test_verifier_killed_in_each_phase_finishes_later(cluster):
     for message in ["downloading the state height", "stored the state", "backfilling the log"]:
         # A phase can take under 100 ms. If the previous kill came too late, the node has finished this one too.
         if not kill_after_message(cluster, message):
+            cluster.start_node(NODE)
+            cluster.wait_until_ready(NODE)
+            assert cluster.run_json("audit", "--node", NODE, "--replay")["valid"]
             cluster.stop_node(NODE, wipe=True)
             assert kill_after_message(cluster, message), f"a wiped node did not log {message!r}"
     for name in VERIFIERS[:3]:

@@ -222,9 +222,12 @@ def test_lost_range_is_named_and_gates_a_wiped_node_until_it_is_accepted(pruned_
     assert cluster.read_block(1, "verifier-0")["height"] == 1
     # A node names a wider range until every peer has stated its holdings, whereas `compare` asks all of them.
     pattern = rf"no reachable node holds heights {cluster.early_height + 1} to (\d+);"
-    description, last_height = wait_until(
-        lambda: re.search(pattern, cluster.try_command("compare").stderr), "compare names the lost range"
-    ).group(0, 1)
+
+    def match_lost_range():
+        match = re.search(pattern, cluster.try_command("compare").stderr)
+        return match and match[0] in (cluster.get_status("verifier-2").get("problem") or "") and match
+
+    description, last_height = wait_until(match_lost_range, "compare and verifier-2 name the lost range").group(0, 1)
     heights = f"{cluster.early_height + 1}-{last_height}"
     assert f"accept-loss --heights {heights}`" in cluster.wait_for_problem("verifier-2", description)
     cluster.wait_for_problem("verifier-0", description)

@@ -37,7 +37,9 @@ def find_faults():
         while True:
             sequence = find_newest_journal_file(directory)[0]
             wait_until(lambda: find_newest_journal_file(directory)[0] > sequence, 240, "a new journal file")
-            wait_until(lambda: read_synced_sequence(cluster) > sequence, 60, "the first sync of that file")
+            # Release 0.2.0 has no watermark.
+            if (cluster.directory / "nodes" / NODE / "journal.watermark").exists():
+                wait_until(lambda: read_synced_sequence(cluster) > sequence, 60, "the first sync of that file")
             time.sleep(0.2)
             manifest = (directory / "manifest").read_bytes()
             segments = cluster.list_segments(NODE)

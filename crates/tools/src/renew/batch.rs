@@ -99,14 +99,17 @@ impl BatchRenewer<'_> {
     /// A header is `None` if the source does not hold it.
     fn fetch_headers(&self, heights: BTreeSet<u64>) -> BTreeMap<u64, Result<Option<Header>>> {
         let Some(head) = heights.first().map(|_| self.source.read_head()) else { return BTreeMap::new() };
-        let fetch_header = |height| {
-            let (name, head) = (&self.source.name, head.as_ref().map_err(|error| anyhow!("{error:#}"))?);
-            ensure!(height <= head.height, "{name} ends at height {}, below {height}", head.height);
-            match self.source.read_header(height) {
-                Err(error) if is_pruned(&error) || self.source.lacks_block(height) => Ok(None),
-                result => result.map(Some),
-            }
-        };
+        let fetch_header =
+            |height| {
+                let (name, head) = (&self.source.name, head.as_ref().map_err(|error| anyhow!("{error:#}"))?);
+                ensure!(height <= head.height, "{name} ends at height {}, below {height}", head.height);
+                match self.source.read_header(height) {
+                    Err(error) if is_pruned(&error) || self.source.lacks_block(height) => Ok(None),
+                    Err(error) if is_possibly_pruned(&error) => Err(error
+                        .context(format!("a node that did not answer may hold height {height}; run again"))),
+                    result => result.map(Some),
+                }
+            };
         heights.into_par_iter().map(|height| (height, fetch_header(height))).collect()
     }
 
@@ -142,4 +145,9 @@ impl BatchRenewer<'_> {
 fn is_pruned(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: true, .. }))
         || matches!(error.downcast_ref(), Some(QueryError::Pruned(_)))
+}
+
+fn is_possibly_pruned(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: false, .. }))
+        || matches!(error.downcast_ref(), Some(QueryError::PossiblyPruned(_)))
 }
