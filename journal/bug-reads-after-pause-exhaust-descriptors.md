@@ -10,6 +10,8 @@
 **Fix.** One check runs at a time for each server. A read that waited for it checks only the headers that are still unchecked, and takes the error of a check that failed meanwhile.
 
 **Cost.** A read may wait for an earlier check on the same server, and fail with it. It then tries the next server, as after a failure of its own check.
+If the reply to that check is lost, the wait is 6 s: 41 of 80 reads with a timeout of 2 s failed, against 1 before. The fix stays, because the old bug needed no fault.
+`lost_check_reply_stalls_all_reads.py` is expected to fail.
 
 **Still open.** Each concurrent `read_head`, and each read of an unknown account, still has a connection of its own.
 

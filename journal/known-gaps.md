@@ -13,6 +13,7 @@ Each test is marked as expected to fail.
 | --- | --- |
 | An import of release 0.1.0 pays again if its journal and results are lost and every node has pruned that release's blocks. | `connectors/pruned_released_import_pays_again` |
 | A node that falsely states an archive lets the last nodes with the whole log leave. | `crates/catchup/src/readiness.rs` |
+| After `retention` is raised on a majority, no status reports that only one node holds the blocks that they had pruned. Wiping that node loses them. | `crates/catchup/tests/catch_up/history_gate.rs` |
 | A signed block is replaced if its sequencer and all its signers are dead, paused, cut off or late during the handover. No client had a receipt. | `core/k50_signed_block_replaced` |
 | A faulty sequencer can replace a signed block that has no lock. No client had a receipt. | `crates/consensus/tests/scenarios/carry_over.rs` |
 | The feed skips lines if its output is copied and later deleted by another machine, or across a kill of the feed. Rename the output first. | `crates/tools/src/feed/tests.rs` |
@@ -27,6 +28,7 @@ Each test is marked as expected to fail.
 | After a restore, a lying gateway can serve a new package replaced blocks. So can a lying node, if 0.2.0 recovered the log, the replaced log was dated ahead, or the package has no other node's URL. | `clients/tests/test_python_continuity.py`, `crates/client/tests/mock_cluster/restored_log.rs` |
 | A lying server can answer a package's fresh read from a replaced log that is dated up to 10 s ahead of the restored one. | `clients/tests/test_python_continuity.py` |
 | A package misses a restore if its follower's last position is pruned, or if the holder of the lost height is down. | `clients/tests/test_python_continuity.py` |
+| After a restore, `renew` from a single node that has pruned the height calls the receipt of a dropped block still valid. Use the cluster or a gateway. | `connectors/renew_from_pruned_node_keeps_lost_receipt` |
 | A disk or archive of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if every node that knew of the recovery is gone. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
@@ -50,6 +52,9 @@ Each test is marked as expected to fail.
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
 | If a restore drops a change of over two thirds of the stake's keys, a running package's payments stay `pending`. | `connectors/package_pays_pending_after_restore_of_old_keys` |
 | A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. Only a lookup names the awaited node. | `storage/restarted_cluster_keeps_pruned_id_pending`, `crates/cli/tests/faulty_replies/diagnoses.rs` |
+| After an accepted loss and a change of the verifiers, some earlier blocks that only observers hold cannot be proven. Retries of their ids stay `pending`, and tools call them pruned. | `operator/accepted_loss_hides_held_blocks_after_epoch` |
+| A node does not start while its archive's volume hangs. | `storage/stalled_archive_prevents_start` |
+| A node on a full disk cannot start if `retention` frees less than 16 MiB. Enlarge the disk. | `crates/storage/tests/storage/retention.rs` |
 | A lying member keeps blocks below a gap hidden while it runs. | `crates/catchup/tests/catch_up/replaced_log.rs` |
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
@@ -58,13 +63,14 @@ Each test is marked as expected to fail.
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
 | The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. | `crates/client/tests/mock_cluster/split_requests.rs` |
+| If the reply to a package's check for a restore is lost, all its reads of that server wait for 6 s. | `connectors/lost_check_reply_stalls_all_reads` |
 
 ### Other faults
 
 | Trigger and effect | Test |
 | --- | --- |
 | A node that cannot seal its blocks keeps every id in memory, and grows by about 2 MB/s at 90,000 transfers/s. | `crates/catchup/tests/catch_up/lookups.rs` |
-| A node that stops just after an epoch change can leave an archive that `restore` accepts only with an `epochs.bin`. | `crates/storage/tests/storage/epochs.rs` |
+| A package opens a connection for each concurrent `read_head` and read of an unknown account, so about 1,000 use up the usual limit of descriptors. | `connectors/unshared_reads_exhaust_descriptors` |
 | With one archive, `history_at_risk` shows where snapshots are rarer than `retention`. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | During an upgrade, nodes of 0.2.0 log a warning for each message that they do not know. | `operator/upgrade_makes_released_nodes_warn` |
 | Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it. | `clients/tests/test_java_cluster.py` |
@@ -84,8 +90,11 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
 - [The last record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
   One state download in it took 8.4 s for no known reason.
-- A node on a full disk still cannot start if `retention` frees too little. Seen once on real processes, with 22 MiB of segments; that a start needs 16 MiB for a journal file is the inferred cause. Enlarge the disk.
-  `storage/full_disk_prevents_start_with_retention` now fills a disk of 122 MiB instead of 90, so that enough can be pruned.
+- The `accept-loss --force` that lets a keeper leave also ends the protection of those heights against wipes, until the operator removes it. Seen on real processes ([journal](bug-consent-to-a-removal-outlasts-it.md)).
+- After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
+- A lying sequencer's `PartlyLogged` or `MissingPermission` may split an import's envelope, and so reorder its rows. `audit --archive` may skip segments above the manifest.
+- A state sync may wait for a lock of the maintenance thread, `find_replacement` reads the disk on the event loop, and `FairSemaphore` charges a pause to the token that was reading.
+- The packages assume that a restore takes 2 s. The fastest scripted one took 2.7 s.
 - A package's concurrent lookups with `min_height` open one connection each. Seen on real processes.
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
@@ -104,12 +113,13 @@ These are documented limits or costs of a fix, and have no expected failure.
 - Blocks below a gap that precede a recovery, or have protocol version 2, stay hidden while a member is down.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
+- A dead node needs `accept-loss` to leave a pruning cluster if the oldest verifiers never recorded its `retention`, or if that was raised recently.
 - Each liar that is asked can cost a download 500 ms.
 - Growing from 31 to 100 verifiers stalled payments for 6 s when each voter shared its one core with two new nodes.
 
 ### Fixes left to try
 
-All but the last need a new message, format or ledger rule.
+All but the last two need a new message, format or ledger rule.
 
 | Bug | Fix |
 | --- | --- |
@@ -120,7 +130,10 @@ All but the last need a new message, format or ledger rule.
 | A third of an ended epoch denies a hold | Merkle proofs of absence |
 | A liar includes an operation without its permission | A rule for votes |
 | Holds stay open for over 10 s | Refusing a hold whose deadline already has 10 s of releases |
-| An archive lacks its last epoch's proof | Writing the proofs before the segment |
+| Blocks below an accepted loss cannot be proven | A commitment to them in the epoch's boundary |
+| The consent to a removal outlasts it | A consent that names the node, and ends with the change |
+| A single copy is unreported after a raised `retention` | Counting that node as a keeper, without false reports after a raise on all nodes ([journal](bug-raised-retention-counts-as-copy.md)) |
+| A hung archive prevents a start | Opening it in the background ([journal](bug-stalled-archive-prevents-start.md)) |
 
 ## Unmet targets
 
@@ -200,8 +213,11 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 ## Tests
 
 - The units' permissions are applied as directory modes, not through systemd.
-- [restored-checks.md](restored-checks.md) has the checks that remain intermittent or show less than they claim: the flood of empty frames on a starved machine,
-  unresolved transfers after a divergence, and old retries on a long log.
+- [restored-checks.md](restored-checks.md) has the checks that remain intermittent or show less than they claim: unresolved transfers after a divergence, and old retries on a long log.
+- `test-races-*.md` list the races that were removed from the tests, and the bounds that a long stall of the machine still breaks. The tightest are `guards/unknown_signer_outlasts_deadline` (0.5 s of margin),
+  `freeze_without_quorum_outlasts_deadline` and `recover_skips_views_slowly` (1 s), and the handover test with 31 verifiers (a fetch in 200 ms). `crates/cli/tests/renewal.rs` failed once on starved cores, for an inferred cause.
+- CI requires the throttling of empty frames with 2 peers, and with 11 only on idle cores. The status page's tests hide a sequencer that is skipped as slow.
+- `storage/full_disk_prevents_start_with_retention` fills a disk of 122 MiB instead of 90, so that enough can be pruned. The package's lock for absences has no test with `fork`.
 - `test_intake.py` allows copies of half of the envelopes in CI, and none with idle cores. The simulator asserts none.
 - `operator/released_node_stops_restored_cluster` first waits until the nodes know of the recovery. The time before that has only a unit test.
 - The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.

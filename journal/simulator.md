@@ -149,3 +149,4 @@ In 15011332, a sequencer whose execution always diverges also started a state sy
 | 60,000,000 | `fa96976b`, with `--latest-protocol` | 12,400, and 3,100 with `--epochs` | 2: [a wrong check](bug-true-amnesia-counted-as-false.md), and seed 60013415, which is open: the only honest sequencer had just equivocated. |
 | 62,000,000 | `ff55e970`, the same | 27,600, and 2,800 with `--epochs` | None |
 | 64,000,000 | `f0d8f144`, the same | 38,400, and 3,800 with `--epochs` | None |
+| 66,000,000 | `766eaa6f`, the same | 31,900, and 3,200 with `--epochs` | None |
