@@ -30,7 +30,10 @@ def find_faults():
         servers = {"gateway_urls": [status["gateway_url"]], "gateway_token": status["token"]}
         submit_transfer(1)
         run_command("backup", "verifier-0", "--output=backup")
-        outcome = attestlog.Client(genesis, **servers).submit_operation(attestlog.create_transfer(1, 2, 500))
+        payer = attestlog.Client(genesis, **servers)
+        # A stall of 2 s lets the id expire.
+        while (outcome := payer.submit_operation(attestlog.create_transfer(1, 2, 500))).status == "expired":
+            pass
         Path("receipts").write_text(outcome.receipt.hex())
         restore_cluster(status)
         names = [name for name in urls if name != "observer-0"]
