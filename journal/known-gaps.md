@@ -91,6 +91,10 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - [The last record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
   One state download in it took 8.4 s for no known reason.
 - The `accept-loss --force` that lets a keeper leave also ends the protection of those heights against wipes, until the operator removes it. Seen on real processes ([journal](bug-consent-to-a-removal-outlasts-it.md)).
+- After `retention` was raised on all nodes, a wiped verifier is not `history_safe`, and advises `accept-loss`, while another node is down. One `retention` after a stop of the cluster,
+  a dead node's removal waits for as long as that stop lasted. Both were seen on real processes, and lose nothing.
+- A crash between a pruning's manifest and its removal of the file, followed by a raised `retention`, may count pruned blocks as a copy. A retired archive with a proof above its blocks may make `restore` refuse.
+- With a `retention` of 1 s on busy cores, 6 of 152 runs of `--from oldest` still failed as pruned. After a wipe, an import said for about 10 s that a node did not answer.
 - After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
 - A lying sequencer's `PartlyLogged` or `MissingPermission` may split an import's envelope, and so reorder its rows. `audit --archive` may skip segments above the manifest.
 - A state sync may wait for a lock of the maintenance thread, `find_replacement` reads the disk on the event loop, and `FairSemaphore` charges a pause to the token that was reading.

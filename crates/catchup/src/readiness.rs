@@ -121,7 +121,8 @@ fn describe_dependency(name: &str, advice: &str, heights: RangeInclusive<u64>) -
     format!(
         "heights {first} to {last} are not safe without {name}; {advice}keep it running until the next epoch's observers \
          have backfilled them, or give them up with `attestlog accept-loss --force --heights {first}-{last}`, \
-         and after the change remove that entry from each accepted-losses.toml, or no wipe will wait for them"
+         and after the change delete each accepted-losses.toml, or only that entry if it has others, so that wipes \
+         wait for those heights again"
     )
 }
 

@@ -12,6 +12,7 @@ use crate::{ClusterDirectory, files};
 #[derive(Default, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 struct LossFile {
+    #[serde(default)]
     losses: Vec<Loss>,
 }
 
@@ -74,5 +75,15 @@ impl ClusterDirectory {
         file.losses.retain(|loss| loss.first_height < first_height || loss.last_height > last_height);
         file.losses.push(Loss { first_height, last_height, final_timestamp_us: Some(final_timestamp_us) });
         files::write_toml(&self.get_accepted_losses_path(name), &file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_whose_last_entry_was_removed_accepts_no_loss() {
+        assert!(toml::from_str::<LossFile>("\n").unwrap().losses.is_empty());
     }
 }

@@ -50,7 +50,10 @@ def find_faults():
             paid_amount = int(run_json("balance", 2)["balance"]) - 1_000_000
         finally:
             run_command("cluster", "down", "--grace-period=1s", check=False)
-    return [] if paid_amount == 5000 else [f"account 2 received {paid_amount}, expected 5000"]
+    faults = [] if paid_amount == 5000 else [f"account 2 received {paid_amount}, expected 5000"]
+    if not IS_CONTROL and "pass a new --batch" in result.stderr:
+        faults.append("an outage gave the advice to pay the rows as a new batch")
+    return faults
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use attestlog_client::{ReadError, Reader};
 use attestlog_types::epoch::INITIAL_PROTOCOL_VERSION;
 use attestlog_types::wire::{BlockSelector, LoggedEntry};
@@ -30,10 +30,9 @@ pub async fn scan_released_blocks(
     let oldest_header = match reader.read_finality(BlockSelector::Height(1)).await {
         Err(error @ ReadError::Pruned { is_permanent, .. }) => {
             let header = read_oldest_header(reader).await?;
-            ensure!(
-                is_permanent || header.timestamp_us <= min_time_ms * 1000,
-                "{error}; run the same command again when every node answers, because another may hold it"
-            );
+            if !is_permanent && header.timestamp_us > min_time_ms * 1000 {
+                return Err(error.into());
+            }
             header
         }
         result => result?.header,
