@@ -11,4 +11,4 @@ A consent that ends by itself needs a new field in the stated holdings.
 **Failed attempt.** The first advice said only to remove the entry. The independent test of the last fixes at 1b6a2ca7 followed it, which left an empty file. That did not parse,
 so running nodes kept the loss, and none could restart. An empty file now accepts no loss, and the advice deletes it, which 0.2.0 needs.
 
-**Tests.** `earlier_release_replaces_no_block_that_it_has_pruned` checks that the error names the step. Also `file_whose_last_entry_was_removed_accepts_no_loss`.
+**Tests.** `earlier_release_with_a_retention_replaces_no_keeper` checks that the error names the step. Also `file_whose_last_entry_was_removed_accepts_no_loss`.

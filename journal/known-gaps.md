@@ -95,6 +95,7 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
   a dead node's removal waits for as long as that stop lasted. Both were seen on real processes, and lose nothing.
 - A crash between a pruning's manifest and its removal of the file, followed by a raised `retention`, may count pruned blocks as a copy. A retired archive with a proof above its blocks may make `restore` refuse.
 - With a `retention` of 1 s on busy cores, 6 of 152 runs of `--from oldest` still failed as pruned. After a wipe, an import said for about 10 s that a node did not answer.
+  While the only holder is down, `renew` rightly counts a receipt that needs renewal as unavailable, but gives pruning as the cause.
 - After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
 - A lying sequencer's `PartlyLogged` or `MissingPermission` may split an import's envelope, and so reorder its rows. `audit --archive` may skip segments above the manifest.
 - A state sync may wait for a lock of the maintenance thread, `find_replacement` reads the disk on the event loop, and `FairSemaphore` charges a pause to the token that was reading.

@@ -152,12 +152,11 @@ fn compute_majority_lifetime_ms(committee: &Committee, lifetimes: &BTreeMap<Node
 }
 
 /// Returns whether the expired blocks of `stated` are older than `lifetime_ms`, which must not exceed its own.
-/// `expired_height` alone does not show that, because it includes what an earlier, shorter `retention` pruned, and
-/// an earlier release does not state its `retention`.
+/// `expired_height` alone does not show that, because it includes what an earlier, shorter `retention` pruned.
 fn has_outlived(stated: &Holdings, lifetime_ms: u64) -> bool {
     let get_age_ms = |start: LogStart| stated.final_timestamp_us.saturating_sub(start.timestamp_us) / 1000;
     lifetime_ms == 0
-        || (stated.lifetime_ms.is_some() && has_overlap(&stated.held_ranges, &(0..=stated.expired_height)))
+        || has_overlap(&stated.held_ranges, &(0..=stated.expired_height))
         || stated.log_start.is_some_and(|start| get_age_ms(start) >= lifetime_ms)
 }
 
@@ -231,7 +230,8 @@ pub(crate) fn compute_coverage(
                 add_ranges(&kept, |sum| &mut sum.keeper_count, 1);
             }
         }
-        if lifetime_ms >= subject.lifetime_ms {
+        // The `lifetime_ms` of an earlier release is only a guess, and may be the subject's own.
+        if stated.find_lifetime_ms().unwrap_or(0) >= subject.lifetime_ms {
             // An archive lacks what its node pruned before the archive was configured.
             let discarded = if is_permanent { &[][..] } else { &expired };
             let outdated = if has_outlived(stated, subject.lifetime_ms) { discarded } else { &[] };

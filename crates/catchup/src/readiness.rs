@@ -257,16 +257,20 @@ mod tests {
     }
 
     #[test]
-    fn earlier_release_replaces_no_block_that_it_has_pruned() {
-        let earlier_release = Holdings { lifetime_ms: None, ..hold_from(41, Some(60)) };
-        let mut edits = Vec::from_iter((0..7).map(|node| (node, Some(earlier_release.clone()))));
+    fn earlier_release_with_a_retention_replaces_no_keeper() {
         let keep_from = |height| Some(Holdings { lifetime_ms: Some(700), ..hold_from(height, Some(0)) });
-        edits.extend([(5, keep_from(1)), (6, keep_from(90))]);
-        let message = check_change(&[5], 0, &edits).unwrap_err();
-        assert!(
-            message.starts_with("heights 1 to 40 ") && message.contains("accepted-losses.toml"),
-            "{message}"
-        );
+        for holdings in [hold_from(41, Some(60)), hold_from(1, Some(0))] {
+            let earlier_release = Holdings { lifetime_ms: None, ..holdings };
+            let mut edits = Vec::from_iter((0..5).map(|node| (node, Some(earlier_release.clone()))));
+            edits.extend([(5, keep_from(1)), (6, keep_from(90))]);
+            let message = check_change(&[5], 0, &edits).unwrap_err();
+            assert!(
+                message.starts_with("heights 1 to 89 ") && message.contains("accepted-losses.toml"),
+                "{message}"
+            );
+            edits.push((6, keep_from(1)));
+            assert_eq!(check_change(&[5], 0, &edits), Ok(()));
+        }
     }
 
     #[test]
