@@ -59,6 +59,7 @@ Each test is marked as expected to fail.
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, no epoch activates during an overload. | `crates/simulator/tests/simulator/random.rs` |
+| With blocks of 4 entries, an id window of 1 s and faulty members, an overload can leave every new payment without a receipt for over 30 s. | `crates/simulator/tests/simulator/random.rs` |
 | One lying sequencer can delay a payment by up to 1.4 s, and raise p99 by more than half. | `crates/simulator/tests/simulator/known_delays.rs` |
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |

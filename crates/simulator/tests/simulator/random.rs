@@ -60,6 +60,13 @@ fn log_resumes_soon_after_the_only_honest_sequencer_has_stopped_equivocating() {
     require_passes(0..200, options);
 }
 
+/// Known issue: the log grows by full blocks of 4 entries, but no new envelope gets a receipt. The id window is 1 s.
+#[test]
+#[should_panic(expected = "the receipt of a new envelope")]
+fn new_envelope_gets_a_receipt_during_an_overload_with_tiny_blocks() {
+    require_passes([68026169], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
+}
+
 #[test]
 fn log_resumes_after_a_divergence_and_a_restart() {
     require_passes([50025918], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
