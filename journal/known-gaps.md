@@ -59,7 +59,7 @@ Each test is marked as expected to fail.
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, no epoch activates during an overload. | `crates/simulator/tests/simulator/random.rs` |
-| With blocks of 4 entries, an id window of 1 s and faulty members, an overload can leave every new payment without a receipt for over 30 s. | `crates/simulator/tests/simulator/random.rs` |
+| With blocks of 4 entries, an id window of 1 or 2 s and faulty members, an overload can leave every new payment without a receipt for over 30 s. | `crates/simulator/tests/simulator/random.rs` |
 | One lying sequencer can delay a payment by up to 1.4 s, and raise p99 by more than half. | `crates/simulator/tests/simulator/known_delays.rs` |
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
@@ -89,7 +89,8 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - Twice, on real processes, an observer did not backfill the blocks below an accepted loss within 75 s. [A plausible cause](bug-anchor-of-an-ended-epoch.md) is fixed.
 - A state sync at 4 Mbit/s with few sources is still replaced a few times. On real processes, six runs took 12 to 58 s.
 - A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
-- [The last record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
+- [The last record](independent-record-at-1b6a2ca7.md#failed-checks) saw three retries of pruned ids take 5.6 to 5.9 s while nodes were killed or restored. They were not traced.
+- [An earlier record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
   One state download in it took 8.4 s for no known reason.
 - The `accept-loss --force` that lets a keeper leave also ends the protection of those heights against wipes, until the operator removes it. Seen on real processes ([journal](bug-consent-to-a-removal-outlasts-it.md)).
 - After `retention` was raised on all nodes, a wiped verifier is not `history_safe`, and advises `accept-loss`, while another node is down. One `retention` after a stop of the cluster,
