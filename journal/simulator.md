@@ -150,3 +150,4 @@ In 15011332, a sequencer whose execution always diverges also started a state sy
 | 62,000,000 | `ff55e970`, the same | 27,600, and 2,800 with `--epochs` | None |
 | 64,000,000 | `f0d8f144`, the same | 38,400, and 3,800 with `--epochs` | None |
 | 66,000,000 | `766eaa6f`, the same | 31,900, and 3,200 with `--epochs` | None |
+| 68,000,000 | `1b6a2ca7`, the same | 61,900, and 6,200 with `--epochs` | 4, which are open and also fail at `766eaa6f`: 68026169, 68035916, 68048517 and 68067823. Each has blocks of 4 entries, one unlocked block at a time, an id window of 1 or 2 s and a faulty sequencer. The log grows by full blocks, and no new envelope gets a receipt in 30 s. That new ids expire in the backlog is inferred, not traced. |
