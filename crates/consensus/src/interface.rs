@@ -147,6 +147,10 @@ pub struct CoreStatus {
     pub voting: bool,
     /// On a sequencer: the one that cuts the next block. That is the successor once a term is ending.
     pub builder: Option<NodeIndex>,
+    /// On a sequencer: the one that is expected to lead after `builder`.
+    pub successor: Option<NodeIndex>,
+    /// A sequencer that is clearly slower than another. It declines its views, and its clients should use the others.
+    pub is_yielding: bool,
     /// A sequencer that leads the current view and has not ended its term.
     pub leading: bool,
     pub amnesiac: bool,

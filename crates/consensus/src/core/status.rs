@@ -1,19 +1,20 @@
 //! What the driver shows to clients and operators.
 
-use attestlog_types::{Certificate, Header, Role};
+use attestlog_types::{Certificate, Header, NodeIndex, Role};
 
 use super::term::Stage;
 use super::{Context, Core, ProtocolState};
 use crate::{CoreStatus, StallReason};
 
-/// Returns the first view that can still cut blocks.
-fn find_open_view(context: &Context, protocol: &ProtocolState) -> Option<u64> {
+/// Iterates over the sequencers of the next views that can still cut blocks.
+fn iter_next_builders(context: &Context, protocol: &ProtocolState) -> impl Iterator<Item = NodeIndex> {
     let is_open = |view: &u64| {
         protocol.is_view_usable(context, *view)
             && !protocol.is_ending_on_schedule(context, *view)
             && !protocol.has_sequencer_ended(context, *view)
     };
-    (protocol.rules.get_view()..).take(context.committee.get_sequencers().len() + 1).find(is_open)
+    let views = (protocol.rules.get_view()..).take(context.committee.get_sequencers().len() + 1);
+    views.filter(is_open).map(|view| context.committee.get_view_sequencer(view))
 }
 
 impl Core {
@@ -42,11 +43,8 @@ impl Core {
         );
         let is_caught_up = ready && !protocol.has_long_backlog();
         // A leaving sequencer sends its stream to the new committee.
-        let open_view = if context.membership.own.role == Role::Sequencer {
-            find_open_view(context, protocol)
-        } else {
-            None
-        };
+        let is_sequencer = context.membership.own.role == Role::Sequencer;
+        let mut builders = is_sequencer.then(|| iter_next_builders(context, protocol)).into_iter().flatten();
         CoreStatus {
             view: protocol.rules.get_view(),
             sequencer: protocol.get_view_sequencer(context),
@@ -56,7 +54,9 @@ impl Core {
                 && is_caught_up
                 && !amnesiac
                 && !protocol.rules.is_fenced(),
-            builder: open_view.map(|view| context.committee.get_view_sequencer(view)),
+            builder: builders.next(),
+            successor: builders.next(),
+            is_yielding: false,
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
             final_height,
