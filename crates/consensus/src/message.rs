@@ -152,6 +152,8 @@ pub enum Message {
     },
     /// The sender has queued a large `Block`, `Chain` or `FinalBlocks` on another lane.
     Announcement(Announcement),
+    /// A verifier has received a large `Overdue` from the recipient, which paces its reports by this.
+    OverdueAcknowledgement,
 }
 
 /// Describes a reply with blocks.

@@ -90,6 +90,7 @@ impl FrameSummary {
                     | MessageKind::Tips
                     | MessageKind::Complaint
                     | MessageKind::Abstention
+                    | MessageKind::OverdueAcknowledgement
                     | MessageKind::Ping,
                 ),
                 _,

@@ -33,10 +33,13 @@ pub enum ConnectError {
 }
 
 /// Why a listener refused a connection after the TLS handshake. It is sent to the dialer, so the
-/// encoding of `UnsupportedVersion` must stay the same in every protocol version.
+/// encoding of `UnsupportedVersion` must stay the same in every wire version.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Rejection {
-    #[error("the listener speaks protocol version {expected}, the dialer version {actual}")]
+    #[error(
+        "the listener has wire version {expected}, the dialer {actual}, and the lower one is an earlier release; to \
+         upgrade, stop the whole cluster once, replace the binary of every node, gateway and client, and start it again"
+    )]
     UnsupportedVersion { expected: u16, actual: u16 },
     #[error("the listener belongs to cluster {expected}, the dialer to cluster {actual}")]
     OtherCluster { expected: Hash, actual: Hash },

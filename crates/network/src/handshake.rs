@@ -5,7 +5,6 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
-use attestlog_types::protocol_version::{get_latest_version, has_common_version};
 use attestlog_types::{Hash, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::BufReader;
@@ -17,9 +16,9 @@ use crate::frame::{Frame, FrameDecoder, write_frames};
 use crate::socket::{FailureDetection, configure_socket, connect_socket};
 use crate::tls::get_remote_key;
 
-/// Is added to the protocol version in a `Hello`. Binaries before 0.2.0 add nothing: they follow the same rules for
-/// blocks, but submit and forward envelopes with other messages, so they must not connect.
-const VERSION_OFFSET: u16 = 100;
+/// Identifies the frames and messages of the peer and client ports. Both ends must have the same, so raise it in each
+/// release that changes them incompatibly. Releases up to 0.3.0 send at most 103, and accept at most 104.
+const WIRE_VERSION: u16 = 200;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 4096;
 /// rustls asks its socket for 4 KiB at a time. This buffer turns that into one system call for 16 reads.
@@ -31,7 +30,7 @@ pub(crate) type SecureStream = TlsStream<BufReader<TcpStream>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Hello<Request> {
-    /// The latest that the dialer speaks. It is first in every protocol version.
+    /// The dialer's `WIRE_VERSION`. It is first in every version.
     version: u16,
     cluster_id: Hash,
     request: Request,
@@ -57,8 +56,7 @@ impl Dialer<'_> {
         configure_socket(&socket, self.detection)?;
         limit_handshake_time(async {
             let mut stream = self.connect_tls(socket).await?;
-            let version = VERSION_OFFSET + get_latest_version();
-            let hello = Hello { version, cluster_id: self.cluster_id, request };
+            let hello = Hello { version: WIRE_VERSION, cluster_id: self.cluster_id, request };
             write_message(&mut stream, borsh::to_vec(&hello)?).await?;
             let frame = FrameDecoder::new(MAX_HELLO_BYTES).read_frame(&mut stream).await?;
             let reply: Result<Reply, Rejection> = borsh::from_slice(&frame.payload)?;
@@ -112,9 +110,8 @@ pub(crate) async fn accept_connection<Request: BorshDeserialize, Reply: BorshSer
 
 fn parse_hello<Request: BorshDeserialize>(bytes: &[u8], cluster_id: Hash) -> Result<Request, Rejection> {
     let version = u16::deserialize(&mut &bytes[..]).map_err(|_| Rejection::MalformedHello)?;
-    if !has_common_version(version.saturating_sub(VERSION_OFFSET)) {
-        let expected = VERSION_OFFSET + get_latest_version();
-        return Err(Rejection::UnsupportedVersion { expected, actual: version });
+    if version != WIRE_VERSION {
+        return Err(Rejection::UnsupportedVersion { expected: WIRE_VERSION, actual: version });
     }
     let hello: Hello<Request> = borsh::from_slice(bytes).map_err(|_| Rejection::MalformedHello)?;
     if hello.cluster_id != cluster_id {
@@ -141,10 +138,18 @@ mod tests {
     #[test]
     fn version_is_checked_before_the_rest_of_the_hello() {
         let parse = |version: u16| parse_hello::<u8>(&version.to_le_bytes(), Hash::ZERO);
-        for actual in [1, 2, 101, 105, 999] {
-            assert_eq!(parse(actual), Err(Rejection::UnsupportedVersion { expected: 103, actual }));
+        for actual in [1, 2, 102, 103, WIRE_VERSION - 1, WIRE_VERSION + 1] {
+            assert_eq!(parse(actual), Err(Rejection::UnsupportedVersion { expected: WIRE_VERSION, actual }));
         }
-        assert_eq!([102, 103, 104].map(parse), [const { Err(Rejection::MalformedHello) }; 3]);
+        assert_eq!(parse(WIRE_VERSION), Err(Rejection::MalformedHello));
         assert_eq!(parse_hello::<u8>(&[], Hash::ZERO), Err(Rejection::MalformedHello));
+    }
+
+    #[test]
+    fn rejection_from_release_0_3_0_decodes_and_names_the_upgrade_step() {
+        let reply: Result<(), Rejection> = borsh::from_slice(&[0, 0, 103, 0, 200, 0]).unwrap();
+        let message = reply.unwrap_err().to_string();
+        assert!(message.starts_with("the listener has wire version 103, the dialer 200"), "{message}");
+        assert!(message.contains("stop the whole cluster once"), "{message}");
     }
 }

@@ -1,13 +1,14 @@
-//! The protocol versions that this binary speaks. Each epoch's configuration names the one in use.
+//! The protocol versions that this binary implements. Each epoch's configuration names the one in use, which selects
+//! the rules for blocks and signatures. It selects no message: the handshake admits only one wire version.
 
 use std::ops::RangeInclusive;
 #[cfg(feature = "fault-injection")]
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Raise this with any incompatible change to frames, messages or validity rules, and keep the previous behavior
-/// for the epochs that name the previous version.
+/// Raise this with any change to the rules for blocks or signatures, and keep the previous rules, under which the
+/// blocks of earlier epochs replay.
 const LATEST_VERSION: u16 = 3;
-/// Version 1 had no epochs, so no binary speaks it together with a later one.
+/// Version 1 had no epochs. A genesis from that time names no version, and its epoch 0 has this one.
 const MIN_VERSION: u16 = 2;
 /// From this version on, a key lookup can renew its key, and a permission that the signer lacks binds no key.
 pub const KEY_RENEWAL_VERSION: u16 = 3;
@@ -15,8 +16,6 @@ pub const KEY_RENEWAL_VERSION: u16 = 3;
 pub const UNUSED_IDS_VERSION: u16 = 3;
 /// From this version on, every verifier signs its commit height, and a caller with only URLs requires that.
 pub const SIGNED_FRESHNESS_VERSION: u16 = 3;
-/// From this version on, every verifier acknowledges a large report.
-pub const ACKNOWLEDGED_REPORTS_VERSION: u16 = 3;
 /// From this version on, a verifier's reply about the time states how much of its step budget it has spent.
 pub const STEP_BUDGET_VERSION: u16 = 3;
 
@@ -38,10 +37,5 @@ pub fn get_latest_version() -> u16 {
 }
 
 pub fn get_supported_versions() -> RangeInclusive<u16> {
-    MIN_VERSION.max(get_latest_version() - 1)..=get_latest_version()
-}
-
-/// Returns whether a binary whose latest version is `version` speaks one of this binary's.
-pub fn has_common_version(version: u16) -> bool {
-    version >= MIN_VERSION && version.abs_diff(get_latest_version()) <= 1
+    MIN_VERSION..=get_latest_version()
 }

@@ -268,7 +268,6 @@ impl Core {
             Message::Ping { sent_us, is_nearest } => {
                 self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
             }
-            Message::Pong { .. } if is_to_sequencer => self.overdue.acknowledge_report(context, from),
             Message::Pong { sent_us } => {
                 self.monitor.links.record_pong(from, sent_us, context.clock.get_now_us())
             }
@@ -278,6 +277,9 @@ impl Core {
             Message::Skip(certificate) => protocol.handle_skip_certificate(context, certificate),
             Message::Overdue { view, envelope } => {
                 self.overdue.handle_overdue_envelope(context, protocol, from, view, envelope)
+            }
+            Message::OverdueAcknowledgement if is_to_sequencer => {
+                self.overdue.acknowledge_report(context, from)
             }
             Message::Complaint(complaint) if is_to_sequencer => {
                 protocol.handle_complaint(context, from, complaint)
@@ -294,6 +296,7 @@ impl Core {
             | Message::Tips { .. }
             | Message::Abstention { .. }
             | Message::Dissent(_)
+            | Message::OverdueAcknowledgement
             | Message::Complaint(_) => {}
         }
     }

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 
 use attestlog_types::budget::{ResendBackoff, get_max_transit_us};
-use attestlog_types::protocol_version::ACKNOWLEDGED_REPORTS_VERSION;
 use attestlog_types::transfers::PROMPT_TRANSIT_US;
 use attestlog_types::{Envelope, NodeIndex};
 
@@ -71,18 +70,16 @@ impl ReportPacer {
     pub fn start_report(&mut self, context: &Context, envelope: &Envelope) -> Vec<NodeIndex> {
         let (now_us, byte_count) = (context.clock.get_now_us(), count_reserved_bytes(context, envelope));
         let is_large = needs_acknowledgement(context, envelope);
-        // Verifiers of release 0.2.0 acknowledge nothing, and would get no further report.
-        let do_all_acknowledge =
-            context.committee.get_config().protocol_version >= ACKNOWLEDGED_REPORTS_VERSION;
         let is_due = |verifier: &NodeIndex| {
-            !(is_large && (do_all_acknowledge || self.recipients.contains_key(verifier)))
-                || self.recipients.entry(*verifier).or_default().try_start_report(byte_count, now_us)
+            !is_large || self.recipients.entry(*verifier).or_default().try_start_report(byte_count, now_us)
         };
         context.committee.get_verifiers().filter(is_due).collect()
     }
 
     pub fn record_acknowledgement(&mut self, verifier: NodeIndex, now_us: u64) {
-        self.recipients.entry(verifier).or_default().record_acknowledgement(now_us);
+        if let Some(recipient) = self.recipients.get_mut(&verifier) {
+            recipient.record_acknowledgement(now_us);
+        }
     }
 
     /// What was in transit to `verifier` is lost with its connection.

@@ -75,7 +75,7 @@ impl Member {
             | Message::Chain(_)
             | Message::FinalBlocks { .. }
             | Message::Tips { .. } => Parameter::ReplyDelay,
-            Message::Pong { .. } => Parameter::PongDelay,
+            Message::Pong { .. } | Message::OverdueAcknowledgement => Parameter::PongDelay,
             Message::Vote { .. } => Parameter::VoteDelay,
             Message::Timeout(timeout) if is_own_view(timeout.view) => Parameter::TimeoutDelay,
             Message::Complaint(complaint) if is_own_view(complaint.view) => Parameter::TimeoutDelay,
