@@ -13,4 +13,4 @@ name `--pay-again`. The import's other reads treat blocks that a silent node may
 **Test.** `test_feed_and_import_stop_if_their_blocks_were_pruned_meanwhile` in `tests/test_tools_log_states.py`.
 
 The scan of release 0.1.0's blocks dropped the error's type, and so still advised a new `--batch`, as the independent test of the clients' fixes at 002686db found. It now returns the error itself.
-`connectors/import_repays_while_holder_is_down` checks that.
+`tests/test_stored_imports.py` checks that.

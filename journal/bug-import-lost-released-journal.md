@@ -13,7 +13,7 @@ need a query for each payer.
 log. If all those blocks are pruned, the payment cannot be found: the genesis does not say which release created it, so a refusal
 would stop every cluster with retention.
 
-**Test:** `tests/cases/connectors/k14_lost_released_journal.py`.
+**Test:** `tests/test_stored_imports.py`.
 
 **Found by an independent test of the first fix:** the scan gave up while the only holder was down, and a continued journal
 skipped it. The first is now a refusal, and the second is compared with all payments since its first id

@@ -11,4 +11,4 @@ scan of `bug-import-lost-released-journal.md`.
 
 **Cost:** For 5 days after the upgrade step such a copy needs `--pay-again`, even if the payments are older.
 
-**Test:** `tests/cases/connectors/import_repays_recorded_released_batch.py`.
+**Test:** `tests/test_stored_imports.py`.

@@ -9,7 +9,6 @@ import json
 import os
 import signal
 import subprocess
-import tarfile
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -22,9 +21,9 @@ from postgres_server import PostgresServer, find_program
 from stored_release import (
     CLOCK_OFFSET_DAYS,
     NODE_NAMES,
-    RELEASE_DIRECTORY,
-    STORED_PATTERNS,
+    has_archived_height,
     initialize_directory,
+    pack_release,
     use_past_clock,
 )
 
@@ -49,12 +48,8 @@ def write_artifacts(cluster, postgres_server):
     dump = subprocess.check_output([find_program("pg_dump"), "--inserts", "--no-owner", postgres_server.url], text=True)
     statements = [line for line in dump.splitlines() if line and not line.startswith(("--", "SET ", "SELECT ", "\\"))]
     (directory / "sink.sql").write_text("\n".join(statements))
-
-    def has_archived_receipt():
-        last_heights = (int(path.stem.split("-")[1]) for path in directory.glob("archive/segments/*.segment"))
-        return max(last_heights, default=0) > json.loads(receipt)["height"]
-
-    wait_until(has_archived_receipt, "the observer has archived the entries", 300)
+    height = json.loads(receipt)["height"] + 1
+    wait_until(lambda: has_archived_height(directory / "archive", height), "the observer has archived the entries", 300)
     cluster.run_command("backup", "verifier-0", "--output", directory / "backup")
 
 
@@ -95,11 +90,7 @@ def write_crash(cluster, postgres_server):
     cluster.get_node_path("observer-0", "node.toml").write_text(settings["observer-0"])
 
     version = subprocess.check_output([cluster.binary, "--version"], text=True).split()[1]
-    with tarfile.open(RELEASE_DIRECTORY / f"{version}-killed.tar.xz", "x:xz") as archive:
-        for path in sorted(
-            path for pattern in [*STORED_PATTERNS, ARTIFACTS] for path in cluster.directory.glob(pattern)
-        ):
-            archive.add(path, path.relative_to(cluster.directory))
+    pack_release(cluster, f"{version}-killed", ARTIFACTS)
 
 
 if __name__ == "__main__":

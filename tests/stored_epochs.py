@@ -10,9 +10,7 @@ import json
 import os
 import signal
 import sys
-import tarfile
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
@@ -21,11 +19,10 @@ from pathlib import Path
 from local_cluster import LocalCluster
 from operation_requests import send_operations, submit_operations
 from stored_release import (
-    CLOCK_OFFSET_DAYS,
-    RELEASE_DIRECTORY,
-    STORED_PATTERNS,
+    get_past_time,
     has_files_above,
     initialize_directory,
+    pack_release,
     restart_nodes,
     use_past_clock,
 )
@@ -79,7 +76,7 @@ def kill_under_load(cluster, record):
             for signal_number, pid in itertools.product((signal.SIGSTOP, signal.SIGKILL), pids.values()):
                 os.kill(pid, signal_number)
         list(clients)
-    record["kill_time_seconds"] = time.time() - CLOCK_OFFSET_DAYS * 86_400
+    record["kill_time_seconds"] = get_past_time()
 
 
 def write_archive(cluster, name):
@@ -97,11 +94,7 @@ def write_archive(cluster, name):
     cluster.run_command("backup", "verifier-0", "--output", cluster.directory / BACKUP_NAME)
     kill_under_load(cluster, record)
     (cluster.directory / RECORD_NAME).write_text(json.dumps(record))
-    with tarfile.open(RELEASE_DIRECTORY / f"{name}-killed.tar.xz", "x:xz") as archive:
-        for path in sorted(
-            path for pattern in [*STORED_PATTERNS, RECORD_NAME, BACKUP_NAME] for path in cluster.directory.glob(pattern)
-        ):
-            archive.add(path, path.relative_to(cluster.directory))
+    pack_release(cluster, f"{name}-killed", RECORD_NAME, BACKUP_NAME)
 
 
 if __name__ == "__main__":

@@ -7,13 +7,15 @@ again. Never rewrite the archive of a past release.
 """
 
 import json
+import math
 import os
 import subprocess
 import tarfile
 import tempfile
+import time
 from pathlib import Path
 
-from environment import LOOPBACK, REPOSITORY
+from environment import LOOPBACK, REPOSITORY, require_library
 from local_cluster import LocalCluster
 
 from harness.cluster import wait_until
@@ -37,9 +39,9 @@ JOURNALED_COMMANDS = [
 ]
 
 
-def initialize_directory(cluster, *options):
+def initialize_directory(cluster, *options, node_names=NODE_NAMES):
     """Writes the keys, and addresses with the ports that `cluster` has reserved."""
-    hosts = "".join(f"{name},{LOOPBACK}\n" for name in NODE_NAMES)
+    hosts = "".join(f"{name},{LOOPBACK}\n" for name in node_names)
     for name, text in {"seed": SEED, "hosts.csv": f"name,host\n{hosts}", "accounts.csv": ACCOUNTS}.items():
         (cluster.working_directory / name).touch(mode=0o600)
         (cluster.working_directory / name).write_text(text)
@@ -48,9 +50,18 @@ def initialize_directory(cluster, *options):
     cluster.run_command("init", *files, *settings, "--base-port", cluster.base_port, *options)
 
 
-def unpack_release(cluster, archive_path):
+def pack_release(cluster, name, *patterns):
+    """Writes the archive `name` with the cluster's state, and the paths in its directory that match `patterns`."""
+    with tarfile.open(RELEASE_DIRECTORY / f"{name}.tar.xz", "x:xz") as archive:
+        for path in sorted(
+            path for pattern in [*STORED_PATTERNS, *patterns] for path in cluster.directory.glob(pattern)
+        ):
+            archive.add(path, path.relative_to(cluster.directory))
+
+
+def unpack_release(cluster, archive_path, node_names=NODE_NAMES):
     """The archive's genesis replaces the one that `init` wrote with the same keys."""
-    initialize_directory(cluster, "--replacement")
+    initialize_directory(cluster, "--replacement", node_names=node_names)
     with tarfile.open(archive_path) as archive:
         archive.extractall(cluster.directory)
     # Release 0.1.0 derived the same secrets, and gave its tokens another prefix.
@@ -66,6 +77,10 @@ def has_files_above(cluster, height):
         return any(int(path.stem.split("-")[field_index]) > height for path in paths)
 
     return all(has_file(name, "*/*.snapshot", 0) and has_file(name, "*/*.segment", 1) for name in NODE_NAMES)
+
+
+def has_archived_height(archive_directory, height):
+    return any(int(path.stem.split("-")[1]) >= height for path in archive_directory.glob("segments/*.segment"))
 
 
 def restart_nodes(cluster, snapshot_interval_entries):
@@ -96,9 +111,7 @@ def write_release(cluster):
 
     version = subprocess.check_output([cluster.binary, "--version"], text=True).split()[1]
     (RELEASE_DIRECTORY / f"{version}.jsonl").write_text(entries)
-    with tarfile.open(RELEASE_DIRECTORY / f"{version}.tar.xz", "x:xz") as archive:
-        for path in sorted(path for pattern in STORED_PATTERNS for path in cluster.directory.glob(pattern)):
-            archive.add(path, path.relative_to(cluster.directory))
+    pack_release(cluster, version)
 
 
 def use_past_clock():
@@ -108,6 +121,20 @@ def use_past_clock():
         FAKETIME=f"-{CLOCK_OFFSET_DAYS}d",
         FAKETIME_DONT_FAKE_MONOTONIC="1",
     )
+
+
+def get_past_time():
+    """Returns the time, in seconds, that commands see after `use_past_clock`."""
+    return time.time() - CLOCK_OFFSET_DAYS * 86_400
+
+
+def resume_clock(monkeypatch, time_seconds):
+    """Makes the clock of later commands continue from `time_seconds`. Returns its offset in seconds."""
+    offset_seconds = math.ceil(time_seconds - time.time())
+    monkeypatch.setenv("LD_PRELOAD", require_library("faketime/libfaketime.so.1", "libfaketime"))
+    monkeypatch.setenv("FAKETIME", f"{offset_seconds:+d}")
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    return offset_seconds
 
 
 if __name__ == "__main__":

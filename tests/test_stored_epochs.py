@@ -1,16 +1,13 @@
 """The upgrade of clusters of earlier releases that were killed under load. stored_epochs.py wrote them."""
 
 import json
-import math
 import shutil
-import time
 
 import pytest
-from environment import require_library
 from local_cluster import LocalCluster
 from operation_requests import read_account, submit_for_codes, submit_operations
 from stored_epochs import BACKUP_NAME, CAPTURED_AMOUNT, HOLD_AMOUNT, LAST_EPOCH, PAYEE, PAYER, RECORD_NAME
-from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
+from stored_release import NODE_NAMES, RELEASE_DIRECTORY, resume_clock, unpack_release
 
 PAYER_BALANCE = 5000
 
@@ -50,15 +47,13 @@ def check_new_payment(cluster):
     assert read_account(cluster, PAYER, "balance") == ("0",)
 
 
-@pytest.mark.parametrize("commit", ["4fc387a", "cf09303"])
+@pytest.mark.parametrize("commit", ["4fc387a", "cf09303", "602a616d"])
 def test_holds_keys_and_epochs_survive_a_kill_and_an_upgrade(tmp_path, monkeypatch, commit):
     with LocalCluster(tmp_path) as cluster:
         unpack_release(cluster, RELEASE_DIRECTORY / f"{commit}-killed.tar.xz")
         record = json.loads((cluster.directory / RECORD_NAME).read_text())
         # The clock continues from the kill, because the holds and keys have expired by the real one.
-        monkeypatch.setenv("LD_PRELOAD", require_library("faketime/libfaketime.so.1", "libfaketime"))
-        monkeypatch.setenv("FAKETIME", f"{math.ceil(record['kill_time_seconds'] - time.time()):+d}")
-        monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        resume_clock(monkeypatch, record["kill_time_seconds"])
         audit_disks(cluster)
         cluster.start_nodes()
         assert cluster.run_json("epoch", "status")["epoch"] == LAST_EPOCH
@@ -81,9 +76,10 @@ def test_holds_keys_and_epochs_survive_a_kill_and_an_upgrade(tmp_path, monkeypat
             assert "disk=Intact" in output and "ERROR" not in output and "cannot recover" not in output, output
 
 
-def test_backup_with_epochs_restores_a_node(tmp_path):
+@pytest.mark.parametrize("commit", ["cf09303", "602a616d"])
+def test_backup_with_epochs_restores_a_node(tmp_path, commit):
     with LocalCluster(tmp_path) as cluster:
-        unpack_release(cluster, RELEASE_DIRECTORY / "cf09303-killed.tar.xz")
+        unpack_release(cluster, RELEASE_DIRECTORY / f"{commit}-killed.tar.xz")
         backup = cluster.run_json("audit", "--replay", "--min-height=0", "--archive", cluster.directory / BACKUP_NAME)
         assert backup["valid"] and backup["replayed"]
         shutil.rmtree(cluster.get_data_directory("observer-0"))

@@ -1,10 +1,6 @@
-"""The upgrade of a cluster of release 0.1.0 that was killed under load. stored_crash.py wrote it.
-
-With ATTESTLOG_PREVIOUS_BIN, the binary of that release must open the disks before the migration, and not after.
-"""
+"""The upgrade of a cluster of release 0.1.0 that was killed under load. stored_crash.py wrote it."""
 
 import json
-import os
 import shutil
 import subprocess
 import time
@@ -21,7 +17,6 @@ VERIFIERS = ["verifier-0", "verifier-1"]
 VERSION_OFFSET = -40
 # Many view timeouts and idle blocks.
 OBSERVATION_SECONDS = 3
-PREVIOUS_BINARY = os.environ.get("ATTESTLOG_PREVIOUS_BIN")
 
 
 @pytest.fixture
@@ -77,10 +72,6 @@ def test_locked_blocks_become_final_in_their_own_format(cluster):
     cluster.run_command("compare", "--height", results[1]["height"] + 2)
     cluster.run_command("cluster", "down")
     assert audit_disk(cluster, "--node=verifier-0") > results[1]["position"]
-    if PREVIOUS_BINARY:
-        with LocalCluster(cluster.working_directory, PREVIOUS_BINARY) as previous:
-            for name in NODE_NAMES:
-                assert "has format version 2" in previous.run_failing_command("node", "--name", name)
 
 
 def test_no_disk_is_migrated_without_a_quorum(cluster):
@@ -91,10 +82,6 @@ def test_no_disk_is_migrated_without_a_quorum(cluster):
     time.sleep(OBSERVATION_SECONDS)
     cluster.run_command("cluster", "down")
     assert read_versions(cluster) == [1] * len(NODE_NAMES)
-    if PREVIOUS_BINARY:
-        with LocalCluster(cluster.working_directory, PREVIOUS_BINARY) as previous:
-            previous.start_nodes()
-            assert previous.submit_transfers(make_transfer(1, 254700000001, 5))[0]["status"] == "committed"
     cluster.start_nodes()
     check_log(cluster, 0)
 

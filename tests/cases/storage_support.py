@@ -64,8 +64,8 @@ def flip_bit(path, offset):
 
 
 class Cluster:
-    def __init__(self, root, verifier_count, sequencer_count, observer_count, options, binary, thread_count):
-        self.binary, self.thread_count = binary, thread_count
+    def __init__(self, root, verifier_count, sequencer_count, observer_count, options, thread_count):
+        self.binary, self.thread_count = BINARY, thread_count
         self.root, self.directory, self.processes = Path(root), Path(root) / "cluster", {}
         self.verifiers = [f"verifier-{index}" for index in range(verifier_count)]
         self.sequencers = [f"sequencer-{index}" for index in range(sequencer_count)]
@@ -199,9 +199,9 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def create_cluster(verifier_count=4, sequencer_count=2, observer_count=0, options=(), binary=BINARY, thread_count=2):
+def create_cluster(verifier_count=4, sequencer_count=2, observer_count=0, options=(), thread_count=2):
     with tempfile.TemporaryDirectory() as root:
-        cluster = Cluster(root, verifier_count, sequencer_count, observer_count, options, binary, thread_count)
+        cluster = Cluster(root, verifier_count, sequencer_count, observer_count, options, thread_count)
         try:
             yield cluster
         finally:

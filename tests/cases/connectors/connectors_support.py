@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 import subprocess
 import tempfile
@@ -102,26 +101,3 @@ def wait_for_pruning(status, names, height):
         return send_request(url, "/v1/status", status["token"])[1]["history_start_height"]
 
     wait_until(lambda: all(read_start_height(url) > height for url in urls), 120, f"height {height} is pruned")
-
-
-@contextlib.contextmanager
-def start_upgraded_cluster(payroll_text):
-    """Imports `payroll_text` as payroll/payroll.csv with release 0.1.0, and upgrades the cluster."""
-    previous_binary = os.path.abspath(os.environ["ATTESTLOG_BIN_69484EF"])
-
-    def run_previous_release(*arguments):
-        subprocess.run([previous_binary, *arguments, "--dir=cluster"], check=True, capture_output=True, timeout=120)
-
-    with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        try:
-            run_previous_release(
-                "cluster", "up", "--verifiers=4", "--sequencers=2", "--accounts=20", f"--base-port={BASE_PORT}"
-            )
-            Path("payroll").mkdir()
-            Path("payroll/payroll.csv").write_text(payroll_text)
-            run_previous_release("import", "transfers", "payroll/payroll.csv")
-            run_previous_release("cluster", "down")
-            run_command("cluster", "up")
-            yield
-        finally:
-            run_command("cluster", "down", "--grace-period=1s", check=False)

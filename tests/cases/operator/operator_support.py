@@ -24,8 +24,8 @@ class Cluster:
         self.root, self.binary, self.path = Path(root), binary, Path(root) / "cluster"
         self.urls, self.token = {}, None
 
-    def run_command(self, *arguments, check=True, timeout=120, binary=None, directory=None, environment=None):
-        command = [binary or self.binary, *arguments, "--dir", directory or self.path]
+    def run_command(self, *arguments, check=True, timeout=120, directory=None, environment=None):
+        command = [self.binary, *arguments, "--dir", directory or self.path]
         return run_program(command, check, timeout, cwd=self.root, env=os.environ | (environment or {}))
 
     def run_json_command(self, *arguments, **options):
@@ -131,9 +131,9 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(*options, binary=None, verifiers=4, sequencers=2, observers=1):
+def start_cluster(*options, verifiers=4, sequencers=2, observers=1):
     with tempfile.TemporaryDirectory() as root:
-        cluster = Cluster(root, binary or find_binary())
+        cluster = Cluster(root, find_binary())
         try:
             cluster.run_command(
                 "cluster",
@@ -148,7 +148,7 @@ def start_cluster(*options, binary=None, verifiers=4, sequencers=2, observers=1)
             cluster.read_topology()
             yield cluster
         finally:
-            cluster.run_command("cluster", "down", "--grace-period=2s", check=False, binary=find_binary())
+            cluster.run_command("cluster", "down", "--grace-period=2s", check=False)
             if destination := os.environ.get("ATTESTLOG_KEEP_DIRECTORY"):
                 shutil.copytree(root, destination, dirs_exist_ok=True, ignore=shutil.ignore_patterns("journal"))
 

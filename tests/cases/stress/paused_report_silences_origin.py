@@ -3,7 +3,6 @@
 The gateway reaches only sequencer-0, which has no links to the other sequencers. So it must report its envelopes to
 the verifiers. Nine of 16 verifiers are paused for 2.5 s, during which a linked group of 8,000 transfers arrives.
 New payments of one transfer begin when they have resumed. With --control, the group has 3 transfers.
-With HAS_RELEASE=1 nothing is paused: those nine run release 0.2.0, as during an upgrade.
 """
 
 import os
@@ -11,21 +10,12 @@ import signal
 import threading
 import time
 
-import stress_support
-from case_support import BINARY, IS_CONTROL, find_binary, run_case, wait_until
+from case_support import IS_CONTROL, run_case, wait_until
 from stress_support import create_transfers, list_late_payments, send_payments, start_cluster
 
 NEEDS_IDLE_CORES = True
 REQUIREMENTS = ["ip", "nft", "root"]
 PAUSE_SECONDS = 2.5
-HAS_RELEASE = bool(os.environ.get("HAS_RELEASE"))
-
-
-def select_binaries(cluster):
-    if HAS_RELEASE:
-        for name in cluster.verifiers[:9]:
-            cluster.wrappers[name] = ["sh", "-c", 'shift; exec "$0" "$@"', stress_support.BINARY]
-        stress_support.BINARY = BINARY
 
 
 def wait_for_leader(cluster, name):
@@ -33,11 +23,8 @@ def wait_for_leader(cluster, name):
 
 
 def find_faults():
-    if HAS_RELEASE:
-        # The released binary writes the genesis.
-        stress_support.BINARY = find_binary("ATTESTLOG_BIN_CF09303")
-    with start_cluster("--accounts=1000", verifier_count=16, prepare=select_binaries) as cluster:
-        paused_names = [] if HAS_RELEASE else cluster.verifiers[:9]
+    with start_cluster("--accounts=1000", verifier_count=16) as cluster:
+        paused_names = cluster.verifiers[:9]
         origin, *others = cluster.sequencers
         cluster.drop_packets("gateway", others)
         cluster.drop_packets(origin, others)

@@ -287,14 +287,12 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(*options, verifier_count=4, sequencer_count=4, node_settings="", stakes=None, prepare=None):
+def start_cluster(*options, verifier_count=4, sequencer_count=4, node_settings="", stakes=None):
     with tempfile.TemporaryDirectory() as directory:
         cluster = Cluster(directory, verifier_count, sequencer_count)
         try:
             cluster.create_network()
             cluster.initialize_directory(options, node_settings, stakes)
-            if prepare:
-                prepare(cluster)
             for name in [*cluster.nodes, "gateway"]:
                 cluster.start_process(name)
             cluster.wait_until_ready()

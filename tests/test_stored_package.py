@@ -1,17 +1,17 @@
-"""A package must pay, retry, read, follow and renew after each step of the upgrade from release 0.2.0 in CHANGELOG.md.
+"""A package pays, retries, reads, follows and renews after each step of the upgrade of a stored cluster of 0.2.0.
 
-One client lives through all steps, and a new one joins at each. With --control, the cluster starts on this release.
+One client lives through all steps, and a new one joins at each.
 """
 
-import signal
 from uuid import UUID
 
 import attestlog
-from case_support import BINARY, IS_CONTROL, find_binary, run_case
-from storage_support import create_cluster
+from local_cluster import LocalCluster
+from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
 
-REQUIREMENTS = ["release-0.2.0"]
-PAYEE = 2
+from harness.cluster import GATEWAY
+
+PAYEE = 254700000001
 
 
 class Backend:
@@ -19,10 +19,11 @@ class Backend:
         self.cluster, self.payments, self.followed_ids = cluster, {}, []
         self.genesis = attestlog.Genesis.load_file(cluster.directory / "genesis.json")
         self.client = self.create_client()
-        self.follower, self.opening_balance = self.client.follow_log(0), self.client.read_account(PAYEE).balance
+        self.follower = self.client.follow_log(self.client.read_head().end_position)
+        self.opening_balance = self.client.read_account(PAYEE).balance
 
     def create_client(self):
-        url = f"http://127.0.0.1:{self.cluster.http_ports['gateway']}"
+        url = self.cluster.urls[GATEWAY]
         return attestlog.Client(self.genesis, gateway_urls=[url], gateway_token=self.cluster.token, timeout=60)
 
     def check_calls(self, step):
@@ -50,31 +51,23 @@ class Backend:
         assert self.followed_ids == [first.id for _, first in self.payments.values()], self.followed_ids
 
 
-def iter_upgrade_steps(cluster):
-    yield "packages"
-    cluster.binary = BINARY
-    for name in ["gateway", *cluster.nodes]:
-        cluster.stop_process(name, signal.SIGTERM)
-        cluster.start_process(name)
-        cluster.wait_until_ready([name])
-        yield name
-    if not IS_CONTROL:
-        cluster.change_epoch("--protocol-version=3", timeout="90s")
-        yield "protocol version 3"
-
-
-def find_faults():
-    binary = BINARY if IS_CONTROL else find_binary("ATTESTLOG_BIN_CF09303")
-    with create_cluster(binary=binary) as cluster:
-        cluster.start_all()
+def test_package_works_after_each_step_from_protocol_version_2_to_the_latest(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        unpack_release(cluster, RELEASE_DIRECTORY / "cf09303-killed.tar.xz")
+        cluster.start_nodes()
+        # This also makes final the blocks that were in flight at the kill.
+        cluster.run_command("transfer", "--debit=1", "--credit", PAYEE, "--amount=1")
+        status = cluster.fetch_status(NODE_NAMES[0])
+        assert status["protocol_version"] == 2
         backend = Backend(cluster)
-        for step in iter_upgrade_steps(cluster):
-            try:
-                backend.check_calls(step)
-            except (AssertionError, attestlog.AttestlogError) as error:
-                return [f"after the upgrade of {step}: {error!r}"]
-    return []
-
-
-if __name__ == "__main__":
-    run_case(find_faults)
+        backend.check_calls("start")
+        for name in [GATEWAY, *NODE_NAMES]:
+            cluster.run_command("cluster", "stop", name)
+            cluster.run_command("cluster", "up")
+            backend.check_calls(f"restart of {name}")
+        for version in range(3, status["latest_protocol_version"] + 1):
+            cluster.run_command("epoch", "propose", "--protocol-version", version, f"--output=proposal-{version}.json")
+            cluster.run_command("epoch", "approve", f"proposal-{version}.json", f"--output=approval-{version}.json")
+            cluster.run_command("epoch", "submit", f"proposal-{version}.json", f"approval-{version}.json")
+            backend.check_calls(f"protocol version {version}")
+        assert cluster.run_json("epoch", "status")["protocol_version"] == status["latest_protocol_version"]
