@@ -4,11 +4,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use attestlog_types::holdings::{
-    Holdings, LogStart, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, has_overlap,
-    subtract_ranges,
+    Holdings, LogStart, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, subtract_ranges,
 };
 use attestlog_types::record::DiskCondition;
-use attestlog_types::{Certificate, Hash, Header};
+use attestlog_types::{Certificate, Genesis, Hash, Header};
 use bytes::Bytes;
 
 use crate::catalog::HeldRange;
@@ -81,13 +80,33 @@ impl LogState {
 
     /// Returns the heights that were pruned, precede an expired range, or were accepted as lost. A new or wiped node
     /// cannot fetch the blocks that its peers have pruned, and may not prune for a long time itself.
-    fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
+    pub fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
         let (ranges, expiry_us) = (self.compute_ranges(), self.compute_expiry_us().unwrap_or(0));
         let expired_range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us);
         let expired_height = expired_range.map_or(0, |range| range.first_height.saturating_sub(1));
         let old_heights = 0..=self.pruned_height.max(expired_height);
         let given_up = self.policy.accepted_losses.iter().cloned().chain([old_heights]);
         subtract_ranges(given_up.chain(self.list_expired_archived_ranges()), [])
+    }
+
+    pub fn list_missing_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {
+        let gaps = self.compute_gaps(genesis).into_iter();
+        let clipped =
+            gaps.map(|(heights, _)| (self.pruned_height + 1).max(*heights.start())..=*heights.end());
+        subtract_ranges(clipped, self.list_expired_archived_ranges())
+    }
+
+    pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.damage.iter().map(|(first_height, mark)| *first_height..=mark.last_height).collect()
+    }
+
+    fn list_awaited_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {
+        let stored = self.list_unconfirmed_ranges().into_iter().chain(self.policy.quarantined_ranges.clone());
+        let lost = subtract_ranges(self.policy.unobtainable_ranges.clone(), stored);
+        subtract_ranges(
+            self.list_missing_ranges(genesis),
+            lost.into_iter().chain(self.list_abandoned_ranges()),
+        )
     }
 }
 
@@ -102,8 +121,10 @@ fn limit_ranges(mut ranges: Vec<RangeInclusive<u64>>) -> Vec<RangeInclusive<u64>
 impl LogReader {
     /// With retention, this reads the headers of one frame.
     pub fn read_holdings(&self) -> Holdings {
-        let (damaged_ranges, awaited_ranges) = (self.list_damaged_ranges(), self.list_awaited_ranges());
+        // One state gives every list. Otherwise a concurrent repair leaves a gap that is not awaited.
         let state = self.log.state.read();
+        let (damaged_ranges, awaited_ranges) =
+            (state.list_damaged_ranges(), state.list_awaited_ranges(&self.log.genesis));
         let (ranges, expiry_us) = (state.compute_ranges(), state.compute_expiry_us());
         let excluded = damaged_ranges.iter().cloned().chain([state.durable_height + 1..=u64::MAX]);
         let mut holdings = Holdings {
@@ -203,11 +224,7 @@ impl LogReader {
 
     /// Returns the missing heights that may still become readable, so that their absence is no final answer.
     pub fn list_awaited_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let (missing_ranges, state) = (self.list_missing_ranges(), self.log.state.read());
-        let stored =
-            state.list_unconfirmed_ranges().into_iter().chain(state.policy.quarantined_ranges.clone());
-        let lost = subtract_ranges(state.policy.unobtainable_ranges.clone(), stored);
-        subtract_ranges(missing_ranges, lost.into_iter().chain(state.list_abandoned_ranges()))
+        self.log.state.read().list_awaited_ranges(&self.log.genesis)
     }
 
     /// Returns the hash of the final block at `height` from its header, or from its child in the log or the archive.
@@ -229,13 +246,15 @@ impl LogReader {
         count_heights(&subtract_ranges(ranges, self.log.state.read().list_abandoned_ranges()))
     }
 
-    /// Returns whether `error` is for a block that was pruned, has expired or was accepted as lost, so that no retry
-    /// will succeed.
+    /// Returns whether each block of `error` was pruned, has expired or was accepted as lost, so that no retry will
+    /// succeed.
     pub fn is_permanent_absence(&self, error: &StorageError) -> bool {
-        let (StorageError::NotHeld { height } | StorageError::Damaged { height, .. }) = *error else {
-            return false;
+        let heights = match *error {
+            StorageError::NotHeld { height } => height..=height,
+            StorageError::Damaged { height, last_height, .. } => height..=last_height,
+            _ => return false,
         };
-        has_overlap(&self.log.state.read().list_abandoned_ranges(), &(height..=height))
+        subtract_ranges([heights], self.log.state.read().list_abandoned_ranges()).is_empty()
     }
 
     /// Replaces the heights whose loss the operator has accepted. The log does not store them, because they

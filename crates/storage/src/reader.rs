@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::{Block, Certificate, FinalityProof, Hash, Header, TransferId};
 use bytes::Bytes;
 
@@ -68,22 +69,12 @@ impl LogReader {
 
     /// Returns the heights to backfill: final, not held, and not pruned by retention.
     pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let state = self.log.state.read();
-        let gaps = state.compute_gaps(&self.log.genesis).into_iter();
-        let clipped =
-            gaps.map(|(heights, _)| (state.pruned_height + 1).max(*heights.start())..=*heights.end());
-        attestlog_types::holdings::subtract_ranges(clipped, state.list_expired_archived_ranges())
+        self.log.state.read().list_missing_ranges(&self.log.genesis)
     }
 
     /// Returns the heights that reads or the scrubber found damaged, and that are not repaired yet.
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        self.log
-            .state
-            .read()
-            .damage
-            .iter()
-            .map(|(first_height, mark)| *first_height..=mark.last_height)
-            .collect()
+        self.log.state.read().list_damaged_ranges()
     }
 
     /// Returns a message for each background task that cannot proceed.
@@ -181,7 +172,8 @@ impl LogReader {
     /// The search covers the sealed blocks, and the unsealed ones up to the recovered final height or
     /// a later checkpoint. The ledger has executed all others, and must keep their ids until
     /// [`Self::get_sealed_until`] has passed them. `None` proves absence from the searched blocks: if
-    /// `id` is not found and a block that could hold it is missing, the result is an error.
+    /// `id` is not found and a block that could hold it is missing, the result is an error. That error is a
+    /// [permanent absence](Self::is_permanent_absence) only if it is one for every such block.
     pub fn find_id(&self, id: &TransferId) -> Result<Option<u64>> {
         let window_us = self.log.genesis.get_id_window_us(id);
         'search: loop {
@@ -195,14 +187,19 @@ impl LogReader {
                     return Ok(Some(block.get_header().first_position + index as u64));
                 }
             }
+            let mut errors = Vec::from_iter(plan.gap_error);
             for segment in plan.segments {
-                match self.log.try_segment(segment, || self.find_id_in_segment(segment, id))? {
-                    None => continue 'search,
-                    Some(None) => {}
-                    Some(position) => return Ok(position),
+                match self.log.try_segment(segment, || self.find_id_in_segment(segment, id)) {
+                    Ok(None) => continue 'search,
+                    Ok(Some(None)) => {}
+                    Ok(Some(position)) => return Ok(position),
+                    Err(error) => errors.push(error),
                 }
             }
-            return plan.gap_error.map_or(Ok(None), Err);
+            return errors
+                .into_iter()
+                .min_by_key(|error| self.is_permanent_absence(error))
+                .map_or(Ok(None), Err);
         }
     }
 
@@ -367,15 +364,19 @@ impl LogReader {
             entry.header.height <= state.restored_height && entry.header.timestamp_us <= end_us
         });
         let segments = state.catalog.get_segments_from(|range| range.last_timestamp_us >= start_us).iter();
-        let mut gaps = state.compute_gaps(&self.log.genesis).into_iter();
-        let gap = gaps.find(|(_, times_us)| *times_us.start() < end_us && *times_us.end() >= start_us);
+        let mut gaps = state.compute_gaps(&self.log.genesis);
+        gaps.retain(|(_, times_us)| *times_us.start() < end_us && *times_us.end() >= start_us);
+        let gap_height = gaps.first().map(|(first_gap, _)| {
+            let heights = gaps.iter().map(|(heights, _)| heights.clone());
+            *subtract_ranges(heights, state.list_abandoned_ranges()).first().unwrap_or(first_gap).end()
+        });
         IdSearchPlan {
             unsealed_heights: entries.map(|entry| entry.header.height).collect(),
             segments: segments
                 .take_while(|segment| segment.range.first_timestamp_us <= end_us)
                 .copied()
                 .collect(),
-            gap_error: gap.map(|(heights, _)| state.explain_absence(*heights.end())),
+            gap_error: gap_height.map(|height| state.explain_absence(height)),
         }
     }
 

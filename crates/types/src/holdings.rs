@@ -40,7 +40,7 @@ pub struct Holdings {
     pub awaited_ranges: Vec<RangeInclusive<u64>>,
     /// The timestamps, in microseconds, of the blocks that an `attestlog recover` may have replaced.
     pub replaced_times_us: Vec<RangeInclusive<u64>>,
-    /// The block of [`Self::find_start_height`].
+    /// The block of [`Self::find_start_height`], unless the node stores an older one that awaits a repair.
     pub log_start: Option<LogStart>,
     /// The `log_start` that each peer has last stated, for a client that cannot reach that peer. Peers get none.
     pub peer_log_starts: Vec<(NodeIndex, LogStart)>,

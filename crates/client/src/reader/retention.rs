@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings, LogStart};
-use attestlog_types::wire::{Answer, BlockSelector, Query};
-use attestlog_types::{Committee, Header, NodeIndex};
+use attestlog_types::wire::{Answer, Query};
+use attestlog_types::{Committee, NodeIndex};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -71,7 +71,7 @@ impl Reader {
             let committee = self.get_committee();
             let nodes = committee.get_nodes();
             let interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * nodes.len() as u32);
-            let polls = join_all(nodes.map(|node| timeout(interval, self.poll_oldest_header(node))));
+            let polls = join_all(nodes.map(|node| timeout(interval, self.poll_log_start(node))));
             let update_unseen_nodes = async {
                 let results = committee.get_nodes().zip(polls.await);
                 let reports: HashMap<_, _> =
@@ -97,23 +97,15 @@ impl Reader {
             .map_err(|error| self.make_node_error(node, error))
     }
 
-    /// The header needs no proof: a node can disclaim only its own blocks with it. Returns what it reports of its peers.
-    async fn poll_oldest_header(&self, node: NodeIndex) -> Result<PeerLogStarts, NodeError> {
-        let (connection, headers) = (self.get_connection(node), &self.get_cluster().oldest_headers);
-        let holdings = connection.query_holdings().await?;
-        match holdings.find_start_height() {
-            None => {
-                headers.lock().remove(&node);
-            }
-            Some(height) if headers.lock().get(&node).is_some_and(|start| start.height == height) => {}
-            Some(height) => {
-                let reply =
-                    connection.send_request(0, Query::Finality(BlockSelector::Height(height))).await?;
-                let Answer::Finality(proof) = reply.answer else { return Err(make_mismatch_error()) };
-                let Header { height, first_position, timestamp_us, .. } = proof.header;
-                headers.lock().insert(node, LogStart { height, first_position, timestamp_us });
-            }
-        }
+    /// The start needs no proof: a node can disclaim only its own blocks with it. Returns what it reports of its peers.
+    async fn poll_log_start(&self, node: NodeIndex) -> Result<PeerLogStarts, NodeError> {
+        let holdings = self.get_connection(node).query_holdings().await?;
+        let mut headers = self.get_cluster().oldest_headers.lock();
+        // `held_ranges` also omits blocks that await a repair, so it does not show where the log begins.
+        match holdings.log_start {
+            Some(start) => headers.insert(node, start),
+            None => headers.remove(&node),
+        };
         Ok(holdings.peer_log_starts.into_iter().collect())
     }
 

@@ -1,9 +1,12 @@
 //! Ids about which the log cannot know: pruned ones, and those older than the genesis.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use attestlog_client::LookupResult;
-use attestlog_types::wire::{Answer, LookupAnswer, QueryError};
+use attestlog_types::holdings::Holdings;
+use attestlog_types::wire::{Answer, LookupAnswer, NodeStatus, Query, QueryError, QueryReply};
 use attestlog_types::{NodeIndex, Operation, TransferId};
 
 use crate::cluster::*;
@@ -45,6 +48,38 @@ async fn pruned_id_is_unknown_only_if_no_node_holds_it() {
     // The new fee gets `linked_failed` in the log, although the pruned group paid it.
     let outcomes = cluster.start_submitter().await.submit(vec![payment, create_transfer(1)]).await.unwrap();
     assert_eq!(describe_outcomes(&outcomes), ["history_pruned"; 2]);
+}
+
+#[tokio::test]
+async fn holder_whose_oldest_segment_awaits_repair_keeps_an_id_from_being_unknown() {
+    let (cluster, payment) = start_with_old_payment();
+    let (nodes, reader) = (cluster.keys.committee.get_nodes(), cluster.create_reader());
+    report_pruned(&cluster, nodes.filter(|node| *node != OBSERVER), payment.id);
+    let poll_count = Arc::new(AtomicUsize::new(0));
+    let handler_poll_count = poll_count.clone();
+    cluster.set_query_handler([OBSERVER], move |chain, node, query| {
+        let height = chain.blocks.len() as u64;
+        let answer = match query {
+            Query::Holdings => {
+                handler_poll_count.fetch_add(1, Ordering::SeqCst);
+                let (held_ranges, unreadable_ranges) = (vec![height..=height], vec![1..=height - 1]);
+                Answer::Holdings(Holdings { held_ranges, unreadable_ranges, ..Holdings::default() }.into())
+            }
+            Query::Status => Answer::Status(
+                NodeStatus { latest_protocol_version: u16::MAX, ..NodeStatus::default() }.into(),
+            ),
+            Query::Lookup { ids } => {
+                Answer::Lookup(LookupAnswer { unavailable: ids.clone(), ..LookupAnswer::default() })
+            }
+            _ => return Some(chain.answer_query(node, query)),
+        };
+        Some(Ok(QueryReply { height, answer }))
+    });
+    tokio::spawn(reader.clone().follow_retention());
+    // The second poll begins after the first has been recorded.
+    wait_until(|| poll_count.load(Ordering::SeqCst) >= 2).await;
+    let result = reader.lookup_id(payment.id).await;
+    assert!(matches!(result, Ok(LookupResult::Unconfirmed)), "{result:?}");
 }
 
 #[tokio::test]

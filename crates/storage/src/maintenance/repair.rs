@@ -19,8 +19,13 @@ fn salvage_segment(context: &Context, segment: Segment) -> Result<()> {
     copy_intact_frames(context, segment, &mut writer)?;
     writer.finish_segment()?;
     let pieces = writer.take_finished_ranges();
+    let is_repaired = pieces == [segment.range];
+    if !is_repaired {
+        // Before the gap appears, so that it never counts as lost.
+        context.log.state.write().policy.quarantined_ranges.push(segment.range.get_heights());
+    }
     context.log.replace_segments(&[segment], &pieces);
-    if pieces == [segment.range] {
+    if is_repaired {
         return Ok(());
     }
     // The file is kept, in case that no peer has the lost blocks any more. `quarantine` reads it again.

@@ -231,6 +231,56 @@ fn scrubber_repairs_an_id_index_that_no_lookup_touched() {
 }
 
 #[test]
+fn log_start_stays_unstated_during_the_repair_of_the_oldest_segment() {
+    let disk = Disk::new_sealed(100);
+    disk.file_system.flip_bit(&disk.list_files(".segment")[0], 100).unwrap();
+    let store = disk.open_store().unwrap();
+    store.reader.verify_checksums().unwrap_err();
+    // No node states that it holds the damaged blocks, but a later read of the quarantined file may succeed.
+    store.reader.set_unobtainable_ranges(store.reader.list_damaged_ranges());
+    assert_eq!(store.reader.read_holdings().log_start, None);
+    // Like every import, this first repairs the damaged segments.
+    import_blocks(&store, 100..=100).unwrap();
+    assert_ne!(store.reader.list_missing_ranges(), []);
+    assert_eq!(store.reader.read_holdings().log_start, None);
+}
+
+#[test]
+fn accepted_loss_makes_no_absence_permanent_that_other_blocks_may_end() {
+    let disk = Disk::new_sealed(100);
+    let paths = disk.list_files(".segment");
+    assert!(paths.len() >= 3, "{paths:?}");
+    for path in [&paths[0], &paths[2]] {
+        disk.file_system.remove_file(path).unwrap();
+    }
+    let reader = disk.open_store().unwrap().reader;
+    let gaps = reader.list_missing_ranges();
+    let id = get_block(*gaps[1].start()).get_body().get_operations()[0].id;
+    let is_permanent = |accepted_losses| {
+        reader.set_accepted_losses(accepted_losses);
+        reader.is_permanent_absence(&reader.find_id(&id).unwrap_err())
+    };
+    assert!(is_permanent(gaps.clone()));
+    assert!(!is_permanent(gaps[..1].to_vec()), "the second gap holds the id");
+    assert!(!is_permanent(vec![gaps[0].clone(), gaps[1].start() + 1..=*gaps[1].end()]));
+}
+
+#[test]
+fn damaged_segment_hides_no_id_of_another_segment() {
+    let disk = Disk::new_sealed(100);
+    let path = &disk.list_files(".segment")[0];
+    disk.file_system.replace_file(path, Vec::new());
+    let reader = disk.open_store().unwrap().reader;
+    let error = reader.read_block(1).unwrap_err();
+    let StorageError::Damaged { last_height, .. } = error else { panic!("{error}") };
+    reader.set_accepted_losses(vec![1..=1]);
+    assert!(!reader.is_permanent_absence(&error));
+    let block = get_block(last_height + 1);
+    let position = reader.find_id(&block.get_body().get_operations()[0].id).unwrap();
+    assert_eq!(position, Some(block.get_header().first_position));
+}
+
+#[test]
 fn journal_block_that_is_damaged_before_sealing_becomes_a_gap() {
     let mut disk = Disk::new_initialized(1);
     disk.config.cache_bytes = 0;
