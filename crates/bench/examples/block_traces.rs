@@ -1,5 +1,5 @@
 //! Prints, as JSON, each node's traces of the latest blocks of the cluster in the given directory.
-//! `scripts/time-profile` reads it.
+//! `benchmarks/blocks.py` reads it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

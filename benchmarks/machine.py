@@ -1,0 +1,183 @@
+"""One machine's part of each run. Every run starts a new cluster, so no run affects the next."""
+
+from __future__ import annotations
+
+import json
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .barrier import Barrier
+from .blocks import describe_blocks
+from .faults import apply_fault, sleep_until
+from .plan import WARMUP_SECONDS, Load, Node
+from .servers import Server, Variant, format_hosts_file
+from .usage import compute_rates, read_machine_counters, read_peak_mebibytes, read_process_counters
+
+DRAIN_SECONDS = 10
+REPORT_SECONDS = 10
+# docs/bench.md describes its fields.
+Record = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Machine:
+    host: str
+    nodes: list[Node]
+    load_hosts: list[str]
+    gateway_port: int
+    data_directory: Path
+    output_directory: Path
+    start_timeout: float
+    connect_seconds: int
+    barrier: Barrier
+
+    def create_templates(self, variants: list[Variant], account_count: int, seed: str, genesis_time: int) -> None:
+        hosts_path, seed_path = self.data_directory / "hosts.csv", self.data_directory / "seed"
+        hosts_path.write_text(format_hosts_file(self.nodes, self.gateway_port))
+        seed_path.touch(0o600)
+        seed_path.write_text(seed)
+        options = ["--hosts", hosts_path, "--accounts", account_count, "--seed-file", seed_path]
+        options += ["--genesis-time", genesis_time]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda it: it.create_cluster(self.get_template(it), self.nodes, options), variants))
+
+    def get_template(self, variant: Variant) -> Path:
+        return self.data_directory / f"template-{variant.name}"
+
+    def run_load(self, name: str, variant: Variant, load: Load) -> Record:
+        """Only the coordinator's record is complete."""
+        record: Record = {"name": name, "variant": variant.name, "label": load.label, "fault": load.fault}
+        directory, output_directory = self.data_directory / "cluster", self.output_directory / name
+        output_directory.mkdir(parents=True, exist_ok=True)
+        with ExitStack() as stack:
+            shutil.copytree(self.get_template(variant), directory)
+            stack.callback(shutil.rmtree, directory)
+            # The previous run's nodes have exited on every machine.
+            self.barrier.share_errors([])
+            servers = []
+            for server_name, http_port in self.list_http_ports(load).items():
+                log_path = output_directory / f"{server_name}.log"
+                servers.append(Server(server_name, http_port, variant.binary, directory, log_path))
+                stack.callback(servers[-1].kill_process)
+            deadline = time.monotonic() + self.start_timeout
+            start_errors = [error for server in servers if (error := server.wait_until_ready(deadline))]
+            if errors := self.barrier.share_errors(start_errors):
+                return record | {"errors": errors}
+
+            start_time = self.barrier.broadcast_value(round(time.time() + self.connect_seconds))
+            run = Run(self, variant, load, directory, output_directory, start_time)
+            results = self.barrier.gather_values(run.measure_machine(servers))
+            if self.barrier.is_coordinator:
+                record |= run.merge_results(results)
+            # The nodes run until the coordinator has read their traces.
+            self.barrier.broadcast_value(None)
+        return record
+
+    def list_http_ports(self, load: Load) -> dict[str, int]:
+        ports = {node.name: node.http_port for node in self.nodes if node.host == self.host}
+        return ports | ({"gateway": self.gateway_port} if load.uses_gateway and self.host in self.load_hosts else {})
+
+
+@dataclass(frozen=True)
+class Run:
+    machine: Machine
+    variant: Variant
+    load: Load
+    directory: Path
+    output_directory: Path
+    start_time: int
+
+    def measure_machine(self, servers: list[Server]) -> Record:
+        load_indexes = [index for index, host in enumerate(self.machine.load_hosts) if host == self.machine.host]
+        with ThreadPoolExecutor(len(servers) + len(load_indexes)) as pool:
+            benches = pool.map(self.run_bench, load_indexes)
+            faults = pool.map(lambda it: apply_fault(self.load, self.start_time, it, self.machine.nodes), servers)
+            machine_usage, nodes = self.measure_usage(servers)
+            for server, was_affected in zip(servers, faults, strict=True):
+                nodes[server.name]["had_fault"] = was_affected
+            outputs = list(benches)
+        for server in servers:
+            (self.output_directory / f"{server.name}.metrics").write_text(server.request_text("/metrics"))
+        errors = [server.find_exit_error() for server in servers] + [output.get("error") for output in outputs]
+        return {
+            "nodes": nodes,
+            "load_machines": [machine_usage] if load_indexes else [],
+            "histograms": [output["histogram"] for output in outputs if "histogram" in output],
+            "errors": [error for error in errors if error],
+        }
+
+    def measure_usage(self, servers: list[Server]) -> tuple[dict[str, float], dict[str, Record]]:
+        """Returns the machine's rates and each server's, from the end of the warm-up to the end of the load."""
+        # A status request is work for the node, so it precedes the measured interval.
+        sleep_until(self.start_time + WARMUP_SECONDS - 0.2)
+        first_views = [server.read_status().get("view") for server in servers]
+        process_ids = [server.process.pid for server in servers]
+        first_machine, first_processes = read_machine_counters(), list(map(read_process_counters, process_ids))
+        first_time = time.monotonic()
+        sleep_until(self.start_time + self.load.seconds)
+        seconds = time.monotonic() - first_time
+        machine_usage = compute_rates(first_machine, read_machine_counters(), seconds)
+        last_processes = list(map(read_process_counters, process_ids))
+        nodes = {}
+        for server, first_view, first, last in zip(servers, first_views, first_processes, last_processes, strict=True):
+            status = server.read_status()
+            nodes[server.name] = {
+                "machine": machine_usage,
+                "process": compute_rates(first, last, seconds),
+                "peak_mebibytes": read_peak_mebibytes(server.process.pid),
+                "view_count": status["view"] - first_view if first_view is not None and "view" in status else None,
+                "problem": status.get("problem"),
+            }
+        return machine_usage, nodes
+
+    def run_bench(self, load_index: int) -> Record:
+        load, generator_count = self.load, len(self.machine.load_hosts)
+        path, client_count = self.directory / f"histogram-{load_index}.json", load.client_count // generator_count
+        options: list[object] = ["--dir", self.directory, "--histogram", path, "--series"]
+        options += ["--start-at", self.start_time, "--rate", load.rate // generator_count]
+        options += [f"--duration={load.seconds}s", f"--warmup={WARMUP_SECONDS}s", f"--drain-timeout={DRAIN_SECONDS}s"]
+        if not load.uses_gateway:
+            options += ["--clients", client_count, "--first-submitter", load_index * client_count]
+        command = [str(self.variant.binary), "bench", *map(str, options), *load.bench_options]
+        timeout = self.start_time + load.seconds + DRAIN_SECONDS + REPORT_SECONDS - time.time()
+        log_path = self.output_directory / f"bench-{load_index}.log"
+        try:
+            with log_path.open("w") as log:
+                subprocess.run(command, stdout=log, stderr=log, timeout=timeout, check=True)
+        except subprocess.SubprocessError as error:
+            return {"error": f"bench on {self.machine.host}: {type(error).__name__}: {log_path.read_text()[-300:]}"}
+        return {"histogram": json.loads(path.read_text())}
+
+    def merge_results(self, results: list[Record]) -> Record:
+        histograms = [histogram for result in results for histogram in result["histograms"]]
+        record: Record = {
+            "errors": [error for result in results for error in result["errors"]],
+            "nodes": {name: node for result in results for name, node in result["nodes"].items()},
+            "load_machines": [usage for result in results for usage in result["load_machines"]],
+        }
+        if len(histograms) < len(self.machine.load_hosts):
+            return record
+        paths = [self.directory / f"gathered-{index}.json" for index in range(len(histograms))]
+        for path, histogram in zip(paths, histograms, strict=True):
+            path.write_text(json.dumps(histogram))
+        record["report"] = json.loads(self.variant.run_command("bench", "merge", "--json", *paths))
+        # The report has this share only for the median and the slowest 1%.
+        buckets = [bucket for histogram in histograms for bucket in histogram["stages"]["buckets"].values()]
+        if sampled_count := sum(bucket["transfer_count"] for bucket in buckets):
+            record["handover_share"] = sum(bucket["sums"]["first_of_term_share"] for bucket in buckets) / sampled_count
+        return record | self.read_block_phases()
+
+    def read_block_phases(self) -> Record:
+        program = self.variant.binary.parent / "examples/block_traces"
+        if not program.exists():
+            return {}
+        result = subprocess.run([program, self.directory], capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            return {"phases": [f"block_traces exited with status {result.returncode}: {result.stderr}"]}
+        return {"phases": describe_blocks(json.loads(result.stdout))}

@@ -1,0 +1,75 @@
+"""The runner of docs/bench.md, on small clusters."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from environment import REPOSITORY, get_binary_path, reserve_ports
+
+from benchmarks.blocks import EVENTS, describe_blocks
+from benchmarks.faults import list_targets
+from benchmarks.plan import assign_nodes, parse_load, parse_plan
+
+RUNNER = [sys.executable, "-m", "benchmarks"]
+
+
+def test_two_machines_alternate_binaries_and_report_a_failed_one(tmp_path):
+    binary, hosts = get_binary_path(), ["127.0.0.1", "127.0.0.2"]
+    with reserve_ports() as port:
+        command = [*RUNNER, "run", f"broken={binary}", f"good={binary}", "--setting=broken:no_such_setting=1"]
+        command += ["--load=small 4 400 4 stall --envelope-size=1 --unlinked --threads=1", "--repeats=1"]
+        command += ["--verifiers=4", "--accounts=100", f"--base-port={port}", f"--data={tmp_path}"]
+        for role in ("sequencer", "verifier", "load"):
+            command += [f"--{role}-hosts", *hosts]
+        commands = [[*command, f"--host={host}", f"--output={tmp_path / host}"] for host in hosts]
+        processes = [subprocess.Popen(it, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True) for it in commands]
+        outputs = [process.communicate()[0] for process in processes]
+
+    assert [process.returncode for process in processes] == [1, 0]
+    assert sorted(path.name for path in tmp_path.iterdir()) == hosts
+    records_path = tmp_path / hosts[0] / "runs.jsonl"
+    broken, good = map(json.loads, records_path.read_text().splitlines())
+    assert len(broken["errors"]) == 8 and "no_such_setting" in outputs[0]
+    assert good["errors"] == [] and good["report"]["unresolved_count"] == 0
+    assert good["report"]["client_count"] == 4 and good["report"]["committed_count"] > 400
+    assert [node["had_fault"] for node in good["nodes"].values()].count(True) == 2
+    assert f"small.good.1: p50 {good['report']['p50_ms']:.1f}" in outputs[0] and outputs[1] == ""
+
+    command = [*RUNNER, "summarize", records_path, "--details"]
+    details = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True).stdout
+    assert set(outputs[0].splitlines()) < set(details.splitlines())
+    assert "typical payment" in details and "a verifier's cores: user" in details
+
+
+def test_every_plan_parses():
+    plans = [parse_plan(path.read_text().splitlines()) for path in (REPOSITORY / "benchmarks/plans").iterdir()]
+    assert plans and all(plans)
+
+
+@pytest.mark.parametrize(
+    ("line", "message"),
+    [("main 30 25000", "expected LABEL"), ("main 30 1 1 crash", "'crash'"), ("main 8 1 1 kill:leader", "exceed 8 s")],
+)
+def test_invalid_load_is_refused(line, message):
+    with pytest.raises(ValueError, match=message):
+        parse_load(line)
+
+
+def test_largest_fault_leaves_a_quorum_and_the_last_sequencer_of_the_rotation():
+    nodes = assign_nodes(["a"], ["b"], 31, 7400)
+    # Their stake is 145 of 496, and the next verifier's is 26.
+    verifiers = [f"verifier-{index}" for index in range(30, 25, -1)]
+    assert list_targets("most", "sequencer-2", nodes) == [*verifiers, "sequencer-2", "sequencer-3", "sequencer-0"]
+
+
+def test_block_phases_do_not_depend_on_the_verifiers_clocks():
+    def create_trace(clock_offset_us, step_us):
+        times_us = {event: clock_offset_us + 1000 + index * step_us for index, event in enumerate(EVENTS)}
+        return {"1": {"times_us": times_us}}
+
+    # Each message takes 1 ms, and `AttestSent` follows `Received` by three steps.
+    leader = {"1": {"times_us": {"Proposed": 0}, "attest_arrivals": {"fast": 5000, "slow": 11_000}}}
+    lines = describe_blocks({"leader": leader, "fast": create_trace(10**9, 1000), "slow": create_trace(-777, 3000)})
+    assert "Received 1.0 / 1.0 / 1.0, Executed 2.0 / 4.0 / 4.0" in lines[0]
+    assert lines[3] == "  most often last: slow 100%"
