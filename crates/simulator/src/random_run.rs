@@ -57,8 +57,8 @@ pub struct RunOptions {
     pub changes_epochs: bool,
     /// Draws the cluster and the faults from this seed, so that the run's own seed varies the load and the delays.
     pub scenario_seed: Option<u64>,
-    /// See `Setup::protocol_version`.
-    pub protocol_version: Option<u16>,
+    /// Starts at the initial protocol version, and not at that of a new cluster.
+    pub uses_initial_protocol: bool,
     pub uses_real_signatures: bool,
     pub prints_trace: bool,
 }
@@ -219,7 +219,9 @@ impl RandomRun {
         }
         setup.core.has_history_gate = !options.disables_history_gate;
         setup.core.faults.disabled_rule = options.disabled_rule;
-        setup.protocol_version = options.protocol_version;
+        if options.uses_initial_protocol {
+            setup.protocol_version = None;
+        }
         (setup.uses_real_signatures, setup.prints_trace) =
             (options.uses_real_signatures, options.prints_trace);
         let simulation = Simulation::new(setup);

@@ -9,6 +9,7 @@ use attestlog_driver::{NodeSettings, ProbeSettings};
 use attestlog_replica::IntakeLimits;
 use attestlog_storage::{RetentionConfig, StorageConfig};
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{GenesisNode, NodeIndex, Role};
 
@@ -68,7 +69,7 @@ pub struct Setup {
     /// Replaces `max_execution_delay_us` for the executor. It is off by default because faults need no heavy load,
     /// and tests of overload turn it on. See `journal/simulated-overload.md`.
     pub cost_model: Option<CostModel>,
-    /// That of the genesis. `None` is the initial version, which a log of release 0.2.0 has.
+    /// That of the genesis, by default the latest. `None` is the initial version, which a log of release 0.2.0 has.
     pub protocol_version: Option<u16>,
     /// Uses Ed25519, and passes every message through its wire encoding.
     pub uses_real_signatures: bool,
@@ -115,7 +116,7 @@ impl Setup {
             payment_interval_us: 50 * MILLISECOND,
             traffic: None,
             cost_model: None,
-            protocol_version: None,
+            protocol_version: Some(get_latest_version()),
             uses_real_signatures: false,
             prints_trace: false,
         }

@@ -8,7 +8,6 @@ use std::time::Instant;
 
 use attestlog_consensus::rules::Rule;
 use attestlog_simulator::{RunOptions, RunSummary, Usage, run_seed, times_liars};
-use attestlog_types::protocol_version::get_latest_version;
 use clap::{Parser, Subcommand};
 use rayon::prelude::*;
 
@@ -46,9 +45,9 @@ struct Arguments {
     /// Take the cluster and the faults from this seed, and vary only the load and the delays
     #[arg(long, global = true)]
     variants_of: Option<u64>,
-    /// Start at the latest protocol version, as a new cluster does, and not at the initial one
+    /// Start at the initial protocol version, and not at that of a new cluster
     #[arg(long, global = true)]
-    latest_protocol: bool,
+    initial_protocol: bool,
     /// Use Ed25519 and the wire encoding, which is slower
     #[arg(long, global = true)]
     real_signatures: bool,
@@ -115,7 +114,7 @@ fn main() -> ExitCode {
         disables_history_gate: arguments.disable_history_gate,
         changes_epochs: arguments.epochs,
         scenario_seed: arguments.variants_of,
-        protocol_version: arguments.latest_protocol.then(get_latest_version),
+        uses_initial_protocol: arguments.initial_protocol,
         uses_real_signatures: arguments.real_signatures,
         prints_trace,
     };

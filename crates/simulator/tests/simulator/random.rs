@@ -1,5 +1,9 @@
 //! Random seeds, and the proof that their checks can fail.
 
+use std::panic::resume_unwind;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
 use attestlog_consensus::rules::Rule;
 use attestlog_simulator::ViolationKind::{self, Equivocation, Fork, InvalidBlock, LostHistory, StaleRead};
 use attestlog_simulator::{RunOptions, run_seed};
@@ -7,9 +11,36 @@ use attestlog_simulator::{RunOptions, run_seed};
 const QUICK_SEED_COUNT: u64 = 200;
 const MAX_SEARCHED_SEEDS: u64 = 5_000;
 
+/// Like `find_map`, on every core. Threads take the seeds in order, so that an early result wastes few runs.
+fn search_seeds<T: Send>(
+    seeds: impl IntoIterator<Item = u64>,
+    inspect_seed: impl Fn(u64) -> Option<T> + Sync,
+) -> Option<T> {
+    let seeds: Vec<_> = seeds.into_iter().collect();
+    let next_index = AtomicUsize::new(0);
+    let search = || {
+        loop {
+            let index = next_index.fetch_add(1, Ordering::Relaxed);
+            if let Some(result) = inspect_seed(*seeds.get(index)?) {
+                next_index.store(seeds.len(), Ordering::Relaxed);
+                return Some((index, result));
+            }
+        }
+    };
+    thread::scope(|scope| {
+        let thread_count = thread::available_parallelism().unwrap().get();
+        let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(search)).collect();
+        let results = threads
+            .into_iter()
+            .filter_map(|thread| thread.join().unwrap_or_else(|payload| resume_unwind(payload)));
+        results.min_by_key(|(index, _)| *index).map(|(_, result)| result)
+    })
+}
+
 fn require_passes(seeds: impl IntoIterator<Item = u64>, options: RunOptions) {
-    for seed in seeds {
-        run_seed(seed, options).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    let find_violation = |seed| run_seed(seed, options).err().map(|violation| (seed, violation));
+    if let Some((seed, violation)) = search_seeds(seeds, find_violation) {
+        panic!("seed {seed}: {violation}");
     }
 }
 
@@ -18,19 +49,32 @@ fn quick_seeds_pass() {
     require_passes(0..QUICK_SEED_COUNT, RunOptions::default());
 }
 
-/// A seed's run changes with the code, so each cause that was fixed also has a scenario.
+#[test]
+fn quick_seeds_pass_at_the_initial_protocol_version() {
+    require_passes(0..QUICK_SEED_COUNT, RunOptions { uses_initial_protocol: true, ..RunOptions::default() });
+}
+
 #[test]
 fn seeds_that_once_failed_pass() {
+    check_seeds_that_once_failed(RunOptions::default());
+}
+
+#[test]
+fn seeds_that_once_failed_pass_at_the_initial_protocol_version() {
+    check_seeds_that_once_failed(RunOptions { uses_initial_protocol: true, ..RunOptions::default() });
+}
+
+/// A seed's run changes with the code, so each cause that was fixed also has a scenario.
+fn check_seeds_that_once_failed(options: RunOptions) {
     let seeds = [
         1009115, 1036749, 1064443, 1079139, 2081319, 3042745, 3057698, 3066814, 3070164, 3073870, 3078222,
         4003868, 4012902, 4013708, 4002502, 4115646, 9002820, 9004623, 9008579, 9006080, 9011953, 9012249,
         9013931, 9015293, 9021331, 9023481, 9023966, 13001496, 13069696, 13074642, 15011332, 15021790,
         15045008, 15058940, 18005129, 18016733, 18048410, 18074256, 17093809, 20006045, 22006178, 24077930,
-        26073350, 30018108,
+        26073350, 30018108, 30053441,
     ];
-    require_passes(seeds, RunOptions::default());
-    require_passes([30053441], RunOptions::default());
-    require_passes([27001450], RunOptions { changes_epochs: true, ..RunOptions::default() });
+    require_passes(seeds, options);
+    require_passes([27001450], RunOptions { changes_epochs: true, ..options });
 }
 
 /// Known issue: the only honest sequencer is listed for its earlier lies, and the liars send one verifier proposals
@@ -46,7 +90,7 @@ fn verifier_that_lying_leaders_leave_out_votes() {
 #[test]
 #[should_panic(expected = "for the change of the epoch")]
 fn epoch_changes_beside_a_flood_with_a_short_id_window() {
-    let options = RunOptions { changes_epochs: true, protocol_version: Some(3), ..RunOptions::default() };
+    let options = RunOptions { changes_epochs: true, ..RunOptions::default() };
     require_passes([51002173], options);
 }
 
@@ -55,8 +99,7 @@ fn epoch_changes_beside_a_flood_with_a_short_id_window() {
 #[test]
 #[should_panic(expected = "for a new final block")]
 fn log_resumes_soon_after_the_only_honest_sequencer_has_stopped_equivocating() {
-    let options =
-        RunOptions { scenario_seed: Some(60013415), protocol_version: Some(3), ..RunOptions::default() };
+    let options = RunOptions { scenario_seed: Some(60013415), ..RunOptions::default() };
     require_passes(0..200, options);
 }
 
@@ -64,12 +107,12 @@ fn log_resumes_soon_after_the_only_honest_sequencer_has_stopped_equivocating() {
 #[test]
 #[should_panic(expected = "the receipt of a new envelope")]
 fn new_envelope_gets_a_receipt_during_an_overload_with_tiny_blocks() {
-    require_passes([68026169], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
+    require_passes([68026169], RunOptions::default());
 }
 
 #[test]
 fn log_resumes_after_a_divergence_and_a_restart() {
-    require_passes([50025918], RunOptions { protocol_version: Some(3), ..RunOptions::default() });
+    require_passes([50025918], RunOptions::default());
 }
 
 #[test]
@@ -106,7 +149,7 @@ fn seeds_pass_with_real_signatures_and_encodings() {
 fn same_seed_gives_same_run() {
     let run_seeds = || (0..16).map(|seed| run_seed(seed, RunOptions::default()).unwrap()).collect::<Vec<_>>();
     // Another thread has other hash keys and other addresses.
-    let summaries = std::thread::spawn(run_seeds).join().unwrap();
+    let summaries = thread::spawn(run_seeds).join().unwrap();
     assert_eq!(run_seeds(), summaries);
     assert!(summaries.windows(2).all(|pair| pair[0].digest != pair[1].digest));
 }
@@ -118,8 +161,9 @@ fn require_detection(rule: Rule, expected_kinds: &[ViolationKind]) {
 /// Searches for a seed that breaks safety with `options`, and passes without them.
 fn require_violation(options: RunOptions, expected_kinds: &[ViolationKind]) {
     let is_detected =
-        |seed: &u64| run_seed(*seed, options).is_err_and(|it| expected_kinds.contains(&it.kind));
-    let seed = (0..MAX_SEARCHED_SEEDS).find(is_detected).expect("a seed detects the missing rule");
+        |seed| run_seed(seed, options).is_err_and(|violation| expected_kinds.contains(&violation.kind));
+    let seed = search_seeds(0..MAX_SEARCHED_SEEDS, |seed| is_detected(seed).then_some(seed))
+        .expect("a seed detects the missing rule");
     println!("seed {seed} fails with {options:?}");
     require_passes([seed], RunOptions::default());
 }

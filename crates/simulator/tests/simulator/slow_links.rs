@@ -75,7 +75,6 @@ fn create_relaying_setup(seed: u64, stakes: &[u64]) -> Setup {
         submission_interval_us: 30 * MILLISECOND,
         ..Setup::new(seed, stakes, 4)
     };
-    setup.protocol_version = Some(get_latest_version());
     setup.tuning.dissemination.method = DisseminationMethod::Stripes;
     // It only selects the storage's production file sizes.
     setup.traffic = Some(Traffic { transfers_per_second: 1, max_envelope_operations: 1 });
