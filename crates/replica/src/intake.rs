@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::task::Waker;
 
-use attestlog_types::wire::Refusal;
+use attestlog_types::wire::{Availability, Refusal};
 use attestlog_types::{Block, Envelope, FinalityProof, Hash, NodeIndex};
 
 use credits::Credits;
@@ -90,6 +90,8 @@ pub struct Intake {
     review: ReviewState,
     /// The sequencers that are building blocks, or are about to.
     builders: Vec<NodeIndex>,
+    /// The sequencer that is expected to lead after them.
+    successor: Option<NodeIndex>,
     last_built_hash: Option<Hash>,
     has_built_block: bool,
     /// One block that is not final, and the time of the first step after its execution.
@@ -103,6 +105,10 @@ pub struct Intake {
     now_us: u64,
     next_batch_us: u64,
     next_repair_us: u64,
+    /// When the last block became final.
+    finality_us: u64,
+    /// Since then, a sequencer has become the leader without having been among `builders`.
+    has_unannounced_leader: bool,
 }
 
 impl Intake {
@@ -120,6 +126,7 @@ impl Intake {
             recent_blocks: RecentBlocks::default(),
             review: ReviewState::default(),
             builders: Vec::new(),
+            successor: None,
             last_built_hash: None,
             has_built_block: false,
             timed_block: None,
@@ -130,6 +137,8 @@ impl Intake {
             now_us: 0,
             next_batch_us: 0,
             next_repair_us: 0,
+            finality_us: 0,
+            has_unannounced_leader: false,
         }
     }
 
@@ -155,9 +164,11 @@ impl Intake {
         self.credits.remove_client(client);
     }
 
-    /// Tells every client about a change.
-    pub fn set_accepting(&mut self, is_accepting: bool) {
-        self.credits.set_accepting(is_accepting);
+    /// The next step tells every client about a change, idle ones too.
+    pub fn set_availability(&mut self, availability: Availability) {
+        for client in self.credits.set_availability(availability) {
+            self.list_answers(client);
+        }
     }
 
     pub fn get_statistics(&self) -> IntakeStatistics {
@@ -199,7 +210,7 @@ impl Intake {
         Ok(())
     }
 
-    /// The next step sends `client` the returned answers, and any further credit.
+    /// The next step sends `client` the returned answers, any further credit and any new availability.
     fn list_answers(&mut self, client: ClientId) -> &mut Vec<(Request, Answer)> {
         if self.answers.is_empty() {
             self.request_step();
@@ -219,15 +230,17 @@ impl Intake {
         self.answer_envelope(hash, || Answer::Refusal(refusal.clone()));
     }
 
-    /// Only these sequencers are sent the stream. The leader comes first.
-    pub fn set_builders(&mut self, mut builders: Vec<NodeIndex>) {
+    /// `builders` are sent the stream, and the leader comes first. `successor` is sent it while the leader is stalled.
+    pub fn set_builders(&mut self, mut builders: Vec<NodeIndex>, successor: Option<NodeIndex>) {
         builders.dedup();
-        if builders != self.builders {
+        if builders != self.builders || successor != self.successor {
             if builders.contains(&self.node) && !self.is_builder() {
                 self.streams.rewind_streams();
             }
+            let is_new = |leader| !self.builders.is_empty() && !self.builders.contains(leader);
+            self.has_unannounced_leader |= builders.first().is_some_and(is_new);
             self.own_stream.is_leading = builders.first() == Some(&self.node);
-            self.builders = builders;
+            (self.builders, self.successor) = (builders, successor);
             self.request_step();
         }
     }

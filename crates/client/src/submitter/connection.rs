@@ -35,7 +35,7 @@ pub(super) enum ConnectionEvent {
 /// The latest events of each kind that arrived before the connection was checked.
 #[derive(Default)]
 struct Announcements {
-    accepting: Option<Event>,
+    availability: Option<Event>,
     credit: Option<Event>,
 }
 
@@ -91,7 +91,7 @@ impl SequencerConnection {
         let mut announcements = Announcements::default();
         self.check_log(connection, &mut announcements).await?;
         self.send_event(ConnectionEvent::Connected(connection.sender.clone())).await;
-        for event in [announcements.credit, announcements.accepting].into_iter().flatten() {
+        for event in [announcements.credit, announcements.availability].into_iter().flatten() {
             self.send_event(ConnectionEvent::Message(event)).await;
         }
         let meter = RoundTripMeter::default();
@@ -188,8 +188,8 @@ impl SequencerConnection {
             match read_message(&mut connection.reader).await? {
                 ServerMessage::Reply { reply, .. } => return Ok(*reply?),
                 ServerMessage::Epoch(proof) => self.cluster.handle_epoch_notice(self.node, proof).await?,
-                ServerMessage::Accepting(is_accepting) => {
-                    announcements.accepting = Some(Event::Accepting(is_accepting))
+                ServerMessage::Availability(availability) => {
+                    announcements.availability = Some(Event::Availability(availability))
                 }
                 ServerMessage::Credit(credit) => announcements.credit = Some(Event::Credit(credit)),
                 _ => {

@@ -9,7 +9,8 @@ use attestlog_network::{ClientConnection, ClientLimits, ClientListener, FrameSen
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::token::{Credential, derive_token_key};
 use attestlog_types::wire::{
-    BlockSelector, ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage, encode_frame,
+    Availability, BlockSelector, ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage,
+    encode_frame,
 };
 use attestlog_types::{Envelope, GenesisNode, NodeIndex, Operation, Role, TransferId};
 use parking_lot::{Mutex, MutexGuard};
@@ -41,6 +42,16 @@ struct Node {
     submit_count: usize,
     handle_submit: SubmitHandler,
     handle_query: QueryHandler,
+}
+
+impl Node {
+    fn create_announcement(&self) -> ServerMessage {
+        ServerMessage::Availability(if self.is_accepting {
+            Availability::Normal
+        } else {
+            Availability::Unavailable
+        })
+    }
 }
 
 struct State {
@@ -160,7 +171,7 @@ impl MockCluster {
     pub fn set_accepting(&self, node: NodeIndex, is_accepting: bool) {
         let mut node = self.lock_node(node);
         node.is_accepting = is_accepting;
-        node.senders.iter().for_each(|sender| send_message(sender, &ServerMessage::Accepting(is_accepting)));
+        node.senders.iter().for_each(|sender| send_message(sender, &node.create_announcement()));
     }
 
     /// Closes the node's connections. It accepts no envelopes on new ones.
@@ -201,7 +212,7 @@ async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, st
         let node = &mut state.lock().nodes[usize::from(index)];
         node.senders.push(connection.sender.clone());
         send_message(&connection.sender, &ServerMessage::Credit(u64::MAX));
-        send_message(&connection.sender, &ServerMessage::Accepting(node.is_accepting));
+        send_message(&connection.sender, &node.create_announcement());
     }
     while let Ok(frame) = connection.reader.read_frame().await {
         let State { chain, nodes, is_running } = &mut *state.lock();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use attestlog_client::engine::{Engine, Event, Now};
 use attestlog_client::{SubmitterConfig, get_unix_time_us};
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::wire::ClientRequest;
+use attestlog_types::wire::{Availability, ClientRequest};
 use attestlog_types::{ENVELOPE_WEIGHT, Operation};
 
 use crate::cluster::*;
@@ -22,7 +22,7 @@ fn count_sent_operations(request_sizes: &[usize]) -> usize {
     let epochs = EpochChain::new(keys.genesis.clone());
     let mut engine = Engine::new(&epochs, (0, keys.signer_key.clone()), config, vec![0, 1], now);
     for (index, credit) in [(0, (ENVELOPE_WEIGHT + ENVELOPE_OPERATIONS) as u64), (1, u64::MAX)] {
-        for event in [Event::Credit(credit), Event::Accepting(true)] {
+        for event in [Event::Credit(credit), Event::Availability(Availability::Normal)] {
             engine.handle_event(index, event).unwrap();
         }
     }

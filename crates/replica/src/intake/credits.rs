@@ -1,9 +1,10 @@
 //! A sequencer's client connections, and how much each may have in flight.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
-use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
+use attestlog_types::wire::{Availability, Refusal, ServerMessage, encode_frame};
 use bytes::Bytes;
 
 use super::Request;
@@ -39,6 +40,8 @@ struct Connection {
     backlog_weight: usize,
     /// Of its unanswered requests with `is_backlogged`.
     backlogged_count: usize,
+    /// What the client was last told.
+    availability: Availability,
 }
 
 #[derive(Default)]
@@ -55,7 +58,7 @@ pub(super) struct Credits {
     connections: BTreeMap<ClientId, Connection>,
     tokens: BTreeMap<TokenId, Token>,
     next_client_id: ClientId,
-    is_accepting: bool,
+    availability: Availability,
 }
 
 /// Returns the highest level for which the `demands`, each capped at it, fit into `total`. If all fit, it is what the
@@ -80,7 +83,7 @@ impl Credits {
             connections: BTreeMap::new(),
             tokens: BTreeMap::new(),
             next_client_id: 0,
-            is_accepting: false,
+            availability: Availability::default(),
         }
     }
 
@@ -94,12 +97,13 @@ impl Credits {
             unanswered_weight: 0,
             backlog_weight: 0,
             backlogged_count: 0,
+            availability: self.availability,
         };
         self.connections.insert(self.next_client_id, connection);
         self.tokens.entry(token).or_default().connection_count += 1;
         self.update_levels(total_credit);
         let grant = self.grant_credit(self.next_client_id).map(ServerMessage::Credit);
-        let messages = grant.into_iter().chain([ServerMessage::Accepting(self.is_accepting)]);
+        let messages = grant.into_iter().chain([ServerMessage::Availability(self.availability)]);
         sink.send_frames(messages.map(|message| encode_frame(&message)).collect());
         self.next_client_id
     }
@@ -121,11 +125,16 @@ impl Credits {
             && self.connections.values().all(|it| it.unanswered_weight == 0 && it.backlogged_count == 0)
     }
 
-    pub fn set_accepting(&mut self, is_accepting: bool) {
-        if std::mem::replace(&mut self.is_accepting, is_accepting) != is_accepting {
-            let frame = encode_frame(&ServerMessage::Accepting(is_accepting));
-            self.connections.values().for_each(|connection| connection.sink.send_frames(vec![frame.clone()]));
-        }
+    /// Returns the clients that must be told.
+    pub fn set_availability(&mut self, availability: Availability) -> Vec<ClientId> {
+        let has_changed = mem::replace(&mut self.availability, availability) != availability;
+        if has_changed { self.connections.keys().copied().collect() } else { Vec::new() }
+    }
+
+    /// Returns the availability if `client` knows another one. The caller must send it.
+    pub fn announce_availability(&mut self, client: ClientId) -> Option<Availability> {
+        let known = mem::replace(&mut self.connections.get_mut(&client)?.availability, self.availability);
+        (known != self.availability).then_some(self.availability)
     }
 
     /// Counts a submission of `weight`. Unless it fails, `release_request` must follow its answer.

@@ -8,6 +8,8 @@ use attestlog_types::{ENVELOPE_WEIGHT, MAX_BLOCK_ENTRIES, MAX_ENVELOPE_OPERATION
 pub(super) const BATCH_INTERVAL_US: u64 = 1_000;
 /// How often an origin announces its position, and a receiver asks for the batches that it has missed.
 pub(super) const REPAIR_INTERVAL_US: u64 = 100_000;
+/// An origin that has waited this long beyond the block interval for any final block sends its stream to the successor too.
+pub(super) const STALL_US: u64 = 25_000;
 /// A stream is dropped if its origin is silent for this long, and ignored for this long after a forgery.
 pub(super) const STREAM_TIMEOUT_US: u64 = 5_000_000;
 /// How long an envelope takes through a full window, unless sites or a block interval add to that. It keeps blocks full

@@ -176,8 +176,8 @@ impl OwnStream {
         Some(StreamMessage::Update { position, batch: Some(batch.envelopes.clone()) })
     }
 
-    /// Returns the batches that `peer` has not been sent. It omits those that a block holds already: if that block is
-    /// abandoned, `peer` asks for them.
+    /// Returns the batches that `peer` has not been sent. It omits those whose envelopes all pass `is_included`: if their
+    /// block is abandoned, `peer` asks for them.
     pub fn take_unsent_batches(
         &mut self,
         peer: NodeIndex,

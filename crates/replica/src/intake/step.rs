@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use attestlog_ledger::SignerTable;
 use attestlog_types::trace::EnvelopeEvent;
-use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
+use attestlog_types::wire::{Availability, Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, FinalityProof, NodeIndex};
 
 use super::envelope::{HashedEnvelope, verify_envelopes};
-use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, MAX_EARLY_WEIGHT, REPAIR_INTERVAL_US};
+use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, MAX_EARLY_WEIGHT, REPAIR_INTERVAL_US, STALL_US};
 use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage};
 use crate::{Replica, TraceHook};
 
@@ -28,6 +28,7 @@ struct Reply {
     sink: Arc<dyn ClientSink>,
     answers: Vec<(Request, Answer)>,
     credit: Option<u64>,
+    availability: Option<Availability>,
 }
 
 impl Reply {
@@ -54,6 +55,7 @@ impl Reply {
             }
         }
         frames.extend(self.credit.map(|credit| encode_frame(&ServerMessage::Credit(credit))));
+        frames.extend(self.availability.map(|it| encode_frame(&ServerMessage::Availability(it))));
         if !frames.is_empty() {
             self.sink.send_frames(frames);
         }
@@ -72,7 +74,8 @@ impl Intake {
         self.credits.update_levels(self.get_total_credit());
         let create_reply = |(client, answers)| {
             let credit = self.credits.grant_credit(client);
-            Some(Reply { sink: self.credits.get_sink(client)?.clone(), answers, credit })
+            let availability = self.credits.announce_availability(client);
+            Some(Reply { sink: self.credits.get_sink(client)?.clone(), answers, credit, availability })
         };
         answers.into_iter().filter_map(create_reply).collect()
     }
@@ -125,18 +128,38 @@ impl Intake {
             has_new_weight |= self.apply_update(self.node, self.own_stream.get_position(), Some(&batch));
         }
         let mut messages = mem::take(&mut self.messages);
-        for &peer in self.builders.iter().filter(|peer| **peer != self.node) {
-            let updates =
-                self.own_stream.take_unsent_batches(peer, |hash| self.recent_blocks.contains_envelope(hash));
-            messages.extend(updates.into_iter().map(|update| (peer, update)));
-        }
+        let stall_us = self.find_stall_time_us();
+        messages.extend(self.take_unsent_batches(stall_us <= self.now_us));
         if self.now_us >= self.next_repair_us {
             self.next_repair_us = self.now_us + REPAIR_INTERVAL_US;
             messages.extend(self.own_stream.list_announcements());
             messages.extend(self.streams.repair_streams(self.now_us));
         }
         let batch_us = if self.has_next_batch() { self.next_batch_us } else { u64::MAX };
-        IntakeStep { messages, has_new_weight, deadline_us: self.next_repair_us.min(batch_us) }
+        let stall_us = if stall_us > self.now_us { stall_us } else { u64::MAX };
+        IntakeStep { messages, has_new_weight, deadline_us: self.next_repair_us.min(batch_us).min(stall_us) }
+    }
+
+    /// Returns when the leader counts as stalled, unless a block becomes final. It never does while the window holds
+    /// envelopes back, because a second recipient would add to that overload.
+    fn find_stall_time_us(&self) -> u64 {
+        let oldest = self.own_stream.iter_envelopes().next().filter(|_| self.own_stream.get_room() > 0);
+        oldest.map_or(u64::MAX, |(_, append_us)| {
+            append_us.max(self.finality_us) + STALL_US + self.own_stream.window.block_interval_us
+        })
+    }
+
+    fn take_unsent_batches(&mut self, is_stalled: bool) -> Vec<(NodeIndex, StreamMessage)> {
+        // The blocks of a stalled or replaced leader may be abandoned.
+        let omits_included = !is_stalled && !self.has_unannounced_leader;
+        let successor = self.successor.filter(|_| is_stalled);
+        let mut messages = Vec::new();
+        for &peer in self.builders.iter().chain(&successor).filter(|peer| **peer != self.node) {
+            let is_included = |hash: &_| omits_included && self.recent_blocks.contains_envelope(hash);
+            let updates = self.own_stream.take_unsent_batches(peer, is_included);
+            messages.extend(updates.into_iter().map(|update| (peer, update)));
+        }
+        messages
     }
 }
 
@@ -174,6 +197,7 @@ impl Replica {
         let _ = recent.finality_frame.set(encode_frame(&ServerMessage::Finality(Box::new(proof))));
         let mut intake = self.intake.lock();
         intake.own_stream.record_final_block(recent.get_weight());
+        (intake.finality_us, intake.has_unannounced_leader) = (now_us, false);
         intake.time_final_block(&block, now_us);
         for (envelope_index, hash) in recent.hashes.iter().enumerate() {
             intake.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use attestlog_types::wire::Availability;
 use tokio::time::Instant;
 
 use super::RequestId;
@@ -23,7 +24,7 @@ const AVOIDANCE_FACTOR: u32 = 16;
 #[derive(Default)]
 pub(super) struct Link {
     pub is_connected: bool,
-    pub is_accepting: bool,
+    pub availability: Availability,
     pub credit: u64,
     sent_weight: u64,
     /// By request, the weight and the send time of what the sequencer has not answered, even if another one has.

@@ -19,7 +19,7 @@ impl Client {
         let mut router = Router::new(vec![0, 1, 2, 3], Duration::ZERO, id_window);
         for index in 0..4 {
             router.handle_credit(index, (envelope_count * WEIGHT) as u64);
-            router.handle_accepting(index, true, Instant::now());
+            router.handle_availability(index, Availability::Normal, Instant::now());
         }
         Self { router, now: Instant::now(), next_request_id: 0 }
     }
@@ -111,7 +111,7 @@ fn copies_from_before_a_connection_leave_most_of_its_credit_to_new_envelopes() {
     client.send_envelopes(20);
     client.advance_time(600 * MS);
     client.router.handle_credit(1, (10 * WEIGHT) as u64);
-    client.router.handle_accepting(1, true, client.now);
+    client.router.handle_availability(1, Availability::Normal, client.now);
     assert_eq!(client.advance_time(MS), [(1, 0), (1, 1), (1, 2)]);
     assert_eq!(client.send_envelopes(100), [1; 7]);
     client.deliver_receipt(1, 0);
@@ -151,7 +151,7 @@ fn closed_connection_moves_its_envelopes_without_restarting_their_timer() {
     client.router.handle_disconnect(0, client.now);
     assert_eq!(client.advance_time(Duration::ZERO), [(1, 0)]);
     assert_eq!(client.advance_time(100 * MS), [(2, 0), (3, 0)]);
-    client.router.handle_accepting(0, true, client.now);
+    client.router.handle_availability(0, Availability::Normal, client.now);
     assert_eq!(client.advance_time(Duration::ZERO), [(0, 0)]);
 }
 
@@ -163,6 +163,28 @@ fn distant_sequencer_is_used_once_waiting_has_cost_as_much_as_the_detour() {
     }
     assert_eq!(client.send_envelopes(100), [2]);
     assert_eq!([client.send_envelope(29 * MS), client.send_envelope(30 * MS)], [None, Some(0)]);
+}
+
+#[test]
+fn slow_sequencer_loses_new_envelopes_to_its_site_until_it_recovers() {
+    for (other_round_trip_ms, expected_index) in [(2, 1), (32, 0)] {
+        let mut client = Client::connect(10);
+        client.router.handle_round_trip(0, 2 * MS);
+        (1..4).for_each(|index| client.router.handle_round_trip(index, other_round_trip_ms * MS));
+        client.router.handle_availability(0, Availability::Slow, client.now);
+        assert_eq!(client.send_envelopes(1), [expected_index]);
+        client.router.handle_availability(0, Availability::Normal, client.now);
+        assert_eq!(client.send_envelopes(1), [0]);
+    }
+}
+
+#[test]
+fn slow_sequencer_gets_copies_and_the_envelopes_that_wait_for_credit() {
+    let mut client = Client::connect(2);
+    client.router.handle_availability(0, Availability::Slow, client.now);
+    assert_eq!(client.send_envelopes(100), [1, 1, 2, 2, 3, 3]);
+    assert_eq!([client.send_envelope(14 * MS), client.send_envelope(15 * MS)], [None, Some(0)]);
+    assert_eq!(client.advance_time(330 * MS), [(0, 0)]);
 }
 
 #[test]

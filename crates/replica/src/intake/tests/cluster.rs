@@ -8,7 +8,7 @@ use attestlog_ledger::{Ledger, LedgerConfig};
 use attestlog_storage::{MemoryFileSystem, StorageConfig, open_store};
 use attestlog_types::state::generate_accounts;
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::wire::{Refusal, ServerMessage, encode_frame};
+use attestlog_types::wire::{Availability, Refusal, ServerMessage, encode_frame};
 use attestlog_types::{Block, ENVELOPE_WEIGHT, Envelope, Membership, NodeIndex, Operation, TransferId};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -60,6 +60,14 @@ impl Client {
             _ => previous,
         });
         (credit as usize).saturating_sub(self.submissions.iter().map(|(it, _)| it.get_weight()).sum())
+    }
+
+    pub fn list_availabilities(&self) -> Vec<Availability> {
+        let find_availability = |message: &ServerMessage| match message {
+            ServerMessage::Availability(availability) => Some(*availability),
+            _ => None,
+        };
+        self.sink.0.lock().iter().filter_map(find_availability).collect()
     }
 
     /// Returns each answer's request id with the height of its block, or its refusal. Panics unless a receipt names
@@ -131,7 +139,13 @@ impl Cluster {
 
     pub fn set_leader(&mut self, leader: NodeIndex) {
         self.leader = leader;
-        SEQUENCERS.into_iter().for_each(|node| self.lock_intake(node).set_builders(vec![leader]));
+        self.set_builders(&[leader], None);
+    }
+
+    pub fn set_builders(&self, builders: &[NodeIndex], successor: Option<NodeIndex>) {
+        SEQUENCERS
+            .into_iter()
+            .for_each(|node| self.lock_intake(node).set_builders(builders.into(), successor));
     }
 
     pub fn connect_client(&self, node: NodeIndex, token: TokenId) -> Client {

@@ -103,3 +103,18 @@ fn held_stream_collects_its_backlog_in_the_queue_until_its_term() {
         assert!(later_weight < size.max(weight - size / 4) + UNIT_WEIGHT, "{later_weight} after the term");
     }
 }
+
+#[test]
+fn idle_client_is_told_each_change_of_availability_and_a_slow_sequencer_still_serves_it() {
+    use attestlog_types::wire::Availability::{Normal, Slow, Unavailable};
+    let mut cluster = Cluster::new();
+    let mut client = cluster.connect_client(2, 0);
+    for availability in [Normal, Normal, Slow] {
+        cluster.lock_intake(2).set_availability(availability);
+        cluster.run_step();
+    }
+    assert_eq!(client.list_availabilities(), [Unavailable, Normal, Slow]);
+    assert_eq!(cluster.connect_client(2, 0).list_availabilities(), [Slow]);
+    client.submit_envelope(&cluster.sign_transfers(1), 0).unwrap();
+    assert_eq!(cluster.commit_block(1000).len(), 1);
+}

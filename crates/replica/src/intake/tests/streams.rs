@@ -2,8 +2,8 @@
 
 use attestlog_types::wire::encode_frame;
 
-use super::cluster::{Cluster, LIMITS, create_update};
-use crate::intake::limits::{REPAIR_INTERVAL_US, STREAM_TIMEOUT_US};
+use super::cluster::{Cluster, LIMITS, UNIT_WEIGHT, create_update};
+use crate::intake::limits::{REPAIR_INTERVAL_US, STALL_US, STREAM_TIMEOUT_US};
 use crate::intake::message::MAX_REQUESTED_BATCHES;
 use crate::intake::{StreamMessage, StreamPosition};
 
@@ -32,9 +32,42 @@ fn next_leader_gets_the_envelopes_of_an_abandoned_block() {
     cluster.advance_time(1_000);
     assert_eq!(cluster.propose_block(1000).get_results().len(), 1);
     cluster.set_leader(3);
-    cluster.advance_time(3 * REPAIR_INTERVAL_US);
     assert_eq!(cluster.commit_block(1000), envelope.get_operations());
     assert_eq!(client.list_answers(&cluster.final_blocks), [(0, Ok(1))]);
+}
+
+#[test]
+fn successor_is_sent_the_stream_only_while_the_leader_is_stalled() {
+    let mut cluster = Cluster::new();
+    cluster.set_builders(&[1], Some(3));
+    let mut client = cluster.connect_client(2, 0);
+    client.submit_envelope(&cluster.sign_transfers(1), 0).unwrap();
+    cluster.advance_time(1_000);
+    let block = cluster.propose_block(1000);
+    cluster.advance_time(STALL_US - 1_000);
+    assert_eq!(cluster.lock_intake(3).get_untaken_weight(), 0);
+    cluster.advance_time(1_000);
+    assert_eq!(cluster.lock_intake(3).get_untaken_weight(), UNIT_WEIGHT);
+    cluster.finalize_block(&block);
+    client.submit_envelope(&cluster.sign_transfers(1), 0).unwrap();
+    assert!(matches!(cluster.run_step()[..], [(2, 1, _)]));
+}
+
+#[test]
+fn orderly_handover_omits_the_batches_of_a_block_and_repairs_them_if_it_is_abandoned() {
+    let mut cluster = Cluster::new();
+    let (mut client, envelopes) = (cluster.connect_client(2, 0), [(); 2].map(|()| cluster.sign_transfers(1)));
+    client.submit_envelope(&envelopes[0], 0).unwrap();
+    cluster.advance_time(1_000);
+    cluster.propose_block(1000);
+    client.submit_envelope(&envelopes[1], 0).unwrap();
+    cluster.set_builders(&[1, 3], None);
+    cluster.advance_time(1_000);
+    assert_eq!(cluster.lock_intake(3).get_untaken_weight(), UNIT_WEIGHT);
+    cluster.set_leader(3);
+    assert_eq!(cluster.commit_block(1000), envelopes[1].get_operations());
+    cluster.advance_time(3 * REPAIR_INTERVAL_US);
+    assert_eq!(cluster.commit_block(1000), envelopes[0].get_operations());
 }
 
 #[test]

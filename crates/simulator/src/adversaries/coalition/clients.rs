@@ -1,7 +1,7 @@
 //! How a coalition's sequencer treats envelopes, and what it tells clients.
 
 use attestlog_types::Envelope;
-use attestlog_types::wire::{Refusal, ServerMessage};
+use attestlog_types::wire::{Availability, Refusal, ServerMessage};
 
 use super::steps::OWN_AMOUNT;
 use super::strategy::NEVER;
@@ -69,8 +69,9 @@ pub(super) fn alter_messages(world: &World, messages: &mut Vec<ServerMessage>) -
         _ => None,
     };
     if let Some(is_accepting) = claim {
-        messages.retain(|message| !matches!(message, ServerMessage::Accepting(_)));
-        messages.push(ServerMessage::Accepting(is_accepting));
+        messages.retain(|message| !matches!(message, ServerMessage::Availability(_)));
+        let availability = if is_accepting { Availability::Normal } else { Availability::Unavailable };
+        messages.push(ServerMessage::Availability(availability));
     }
     if strategy.is_set(Parameter::CreditClaim) {
         let is_unlimited = match strategy.get_value(Parameter::CreditClaim) {
