@@ -4,12 +4,14 @@ use attestlog_types::{Header, MAX_BLOCK_ENTRIES};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CoreConfig {
-    /// A sequencer cuts a block only while fewer of its blocks than this lack a lock.
-    pub max_unlocked_blocks: u64,
+    /// A sequencer cuts a block only while fewer of its blocks than this lack a lock. `None` derives it from the
+    /// measured voting round.
+    pub max_unlocked_blocks: Option<u64>,
     /// With this many operations pending, `max_unlocked_blocks` does not apply.
     pub backlog_operations: usize,
-    /// A sequencer cuts a block only while fewer blocks than this are unfinalized. At most 16 applies.
-    pub max_unfinalized_blocks: u64,
+    /// Likewise for unfinalized blocks. At most 16 applies.
+    pub max_unfinalized_blocks: Option<u64>,
+    /// A sixth of the measured voting round applies if that is longer.
     pub min_block_spacing_us: u64,
     /// An idle sequencer cuts an empty block this long after the previous one.
     pub max_block_spacing_us: u64,
@@ -75,9 +77,9 @@ pub struct CoreConfig {
 impl Default for CoreConfig {
     fn default() -> Self {
         Self {
-            max_unlocked_blocks: 2,
+            max_unlocked_blocks: None,
             backlog_operations: 8192,
-            max_unfinalized_blocks: 8,
+            max_unfinalized_blocks: None,
             min_block_spacing_us: 4_000,
             max_block_spacing_us: 200_000,
             max_block_operations: MAX_BLOCK_ENTRIES,

@@ -6,6 +6,13 @@ use crate::{CoreConfig, Time};
 const MAX_UNFINALIZED_BLOCKS: u64 = 16;
 /// A starved leader does not count this many inherited blocks. The sum stays within `MAX_ATTESTED_DEPTH`.
 pub(crate) const MAX_INHERITED_BLOCKS: u64 = 8;
+/// The limits for a short round, and for blocks that queue for a link or an executor, where more would only wait.
+const BASE_UNLOCKED_BLOCKS: u64 = 2;
+const BASE_UNFINALIZED_BLOCKS: u64 = 8;
+/// With this many blocks in the shortest round, both rounds and their jitter fit into `MAX_UNFINALIZED_BLOCKS`.
+const MAX_BLOCKS_PER_ROUND: u64 = 6;
+/// A longer round is not caused by distance.
+const MAX_ROUND_US: u64 = 300_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Pipeline {
@@ -14,13 +21,30 @@ pub(crate) struct Pipeline {
     pub pending_operations: usize,
     /// See `OperationLimit::is_congested`.
     pub is_congested: bool,
+    /// See `RoundEstimator::get_round_us`.
+    pub round_us: u64,
     /// The monotonic time at which the parent was cut.
     pub parent_cut_us: u64,
     pub parent_timestamp_us: u64,
 }
 
 pub(crate) fn is_window_full(config: &CoreConfig, unfinalized_blocks: u64) -> bool {
-    unfinalized_blocks >= config.max_unfinalized_blocks.min(MAX_UNFINALIZED_BLOCKS)
+    unfinalized_blocks
+        >= config.max_unfinalized_blocks.unwrap_or(BASE_UNFINALIZED_BLOCKS).min(MAX_UNFINALIZED_BLOCKS)
+}
+
+/// Allows as many blocks as are cut in one and a half rounds. Blocks that cost more than `spacing_us` lengthen their
+/// rounds beyond that, so their locks then set the spacing. See `journal/pipeline-depth.md`.
+fn has_capacity(config: &CoreConfig, pipeline: Pipeline, spacing_us: u64) -> bool {
+    if pipeline.pending_operations >= config.backlog_operations && !pipeline.is_congested {
+        // Under heavy load, waiting for a lock only makes the next block larger and each of its stages slower.
+        return !is_window_full(config, pipeline.unfinalized_blocks);
+    }
+    let round_us = if pipeline.is_congested { 0 } else { pipeline.round_us };
+    let depth = (round_us * 3 / 2).div_ceil(spacing_us.max(1)).max(BASE_UNLOCKED_BLOCKS);
+    let window = config.max_unfinalized_blocks.unwrap_or(BASE_UNFINALIZED_BLOCKS.max(2 * depth));
+    pipeline.unlocked_blocks < config.max_unlocked_blocks.unwrap_or(depth)
+        && pipeline.unfinalized_blocks < window.min(MAX_UNFINALIZED_BLOCKS)
 }
 
 /// Returns the monotonic time at which to cut the next block, or `None` while the pipeline is full.
@@ -30,11 +54,8 @@ pub(crate) fn get_cut_time_us(
     now: Time,
     pipeline: Pipeline,
 ) -> Option<u64> {
-    // Under heavy load, waiting for a lock only makes the next block larger and each of its stages slower.
-    let has_backlog = pipeline.pending_operations >= config.backlog_operations && !pipeline.is_congested;
-    if (pipeline.unlocked_blocks >= config.max_unlocked_blocks && !has_backlog)
-        || is_window_full(config, pipeline.unfinalized_blocks)
-    {
+    let spacing_us = config.min_block_spacing_us.max(pipeline.round_us / MAX_BLOCKS_PER_ROUND);
+    if !has_capacity(config, pipeline, spacing_us) {
         return None;
     }
     Some(match block_interval_ms {
@@ -46,9 +67,44 @@ pub(crate) fn get_cut_time_us(
             let due_us = now.monotonic_us.saturating_add(due_wall_us.saturating_sub(now.wall_us));
             due_us.min(pipeline.parent_cut_us + interval_us)
         }
-        None if pipeline.pending_operations > 0 => pipeline.parent_cut_us + config.min_block_spacing_us,
+        None if pipeline.pending_operations > 0 => pipeline.parent_cut_us + spacing_us,
         None => pipeline.parent_cut_us + config.max_block_spacing_us,
     })
+}
+
+#[derive(Clone, Copy, Debug)]
+struct TimedBlock {
+    height: u64,
+    cut_us: u64,
+    has_unlocked_parent: bool,
+}
+
+/// Measures the time from cutting a block to its lock, without the queueing behind earlier blocks. An estimate that
+/// included it would deepen the pipeline, and so lengthen the queue.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RoundEstimator {
+    round_us: u64,
+    timed_block: Option<TimedBlock>,
+}
+
+impl RoundEstimator {
+    /// Returns the shortest round since the last block that was cut without an unlocked parent.
+    pub fn get_round_us(&self) -> u64 {
+        self.round_us
+    }
+
+    pub fn record_cut(&mut self, height: u64, has_unlocked_parent: bool, now_us: u64) {
+        if !has_unlocked_parent || self.timed_block.is_none() {
+            self.timed_block = Some(TimedBlock { height, cut_us: now_us, has_unlocked_parent });
+        }
+    }
+
+    pub fn record_lock(&mut self, height: u64, now_us: u64) {
+        if let Some(block) = self.timed_block.take_if(|block| block.height <= height) {
+            let limit_us = if block.has_unlocked_parent { self.round_us } else { MAX_ROUND_US };
+            self.round_us = limit_us.min(now_us - block.cut_us);
+        }
+    }
 }
 
 /// Keeps the time from cutting a block to its lock below the progress timeout, so that an overloaded
@@ -99,6 +155,7 @@ mod tests {
         unfinalized_blocks: 0,
         pending_operations: 0,
         is_congested: false,
+        round_us: 0,
         parent_cut_us: 500,
         parent_timestamp_us: 5_029_500,
     };
@@ -124,6 +181,51 @@ mod tests {
         let backlog = Pipeline { unlocked_blocks: 2, pending_operations: 8192, ..IDLE };
         assert_eq!(get_default_cut_time_us(None, backlog), Some(4_500));
         assert_eq!(get_default_cut_time_us(None, Pipeline { unfinalized_blocks: 8, ..backlog }), None);
+    }
+
+    #[test]
+    fn long_round_raises_the_limits_and_the_spacing() {
+        let full = Pipeline {
+            unlocked_blocks: 8,
+            unfinalized_blocks: 15,
+            pending_operations: 1,
+            round_us: 36_000,
+            ..IDLE
+        };
+        assert_eq!(get_default_cut_time_us(None, full), Some(6_500));
+        assert_eq!(get_default_cut_time_us(None, Pipeline { unlocked_blocks: 9, ..full }), None);
+        assert_eq!(get_default_cut_time_us(None, Pipeline { unfinalized_blocks: 16, ..full }), None);
+    }
+
+    #[test]
+    fn backlog_congestion_and_settings_override_a_long_round() {
+        let pipeline = Pipeline { unlocked_blocks: 2, unfinalized_blocks: 8, round_us: 36_000, ..IDLE };
+        assert!(get_default_cut_time_us(None, pipeline).is_some());
+        assert_eq!(get_default_cut_time_us(None, Pipeline { pending_operations: 8192, ..pipeline }), None);
+        let congested = Pipeline { is_congested: true, unfinalized_blocks: 2, ..pipeline };
+        assert_eq!(get_default_cut_time_us(None, congested), None);
+        for (max_unlocked_blocks, max_unfinalized_blocks) in [(Some(2), None), (None, Some(8))] {
+            let config = CoreConfig { max_unlocked_blocks, max_unfinalized_blocks, ..CoreConfig::default() };
+            assert_eq!(get_cut_time_us(&config, None, NOW, pipeline), None);
+        }
+    }
+
+    #[test]
+    fn only_a_block_without_an_unlocked_parent_raises_the_round() {
+        let mut estimator = RoundEstimator::default();
+        for (height, has_unlocked_parent, duration_us, expected_us) in [
+            (1, false, 40_000, 40_000),
+            (2, true, 90_000, 40_000),
+            (3, true, 35_000, 35_000),
+            (4, false, 50_000, 50_000),
+            (5, false, 4_000_000, MAX_ROUND_US),
+        ] {
+            let cut_us = height * 1_000_000;
+            estimator.record_cut(height, has_unlocked_parent, cut_us);
+            estimator.record_lock(height - 1, cut_us + 1);
+            estimator.record_lock(height, cut_us + duration_us);
+            assert_eq!(estimator.get_round_us(), expected_us, "height {height}");
+        }
     }
 
     #[test]

@@ -124,7 +124,7 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.submission_interval_us = choose(rng, &[30, 100, 100, 200]) * MILLISECOND;
     setup.sends_early_ids = true;
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
-    setup.core.max_unlocked_blocks = choose(rng, &[1, 2, 2, 4]);
+    setup.core.max_unlocked_blocks = choose(rng, &[Some(1), None, None, Some(4)]);
     setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
     let eager = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
     let scaled =
