@@ -1,5 +1,4 @@
 import tempfile
-from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -7,14 +6,6 @@ from environment import reserve_ports
 from faulty_cluster import FaultyCluster
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
-
-
-def pytest_collection_modifyitems(items):
-    """Starts what slow_tests.txt names first, and then the files with most tests, so that the workers end together."""
-    test_counts = Counter(item.path for item in items)
-    items.sort(key=lambda item: (-test_counts[item.path], item.path))
-    names = Path(__file__).with_name("slow_tests.txt").read_text().split()
-    items.sort(key=lambda item: next((index for index, name in enumerate(names) if name in item.nodeid), len(names)))
 
 
 @pytest.fixture

@@ -47,7 +47,8 @@ def check_requirement(name):
 
 def read_constant(path, name, default=False):
     """Parses the script, because importing it needs the environment of a running case."""
-    for statement in ast.parse(path.read_text()).body:
+    source = path.read_text()
+    for statement in ast.parse(source).body if name in source else []:
         if isinstance(statement, ast.Assign) and ast.unparse(statement.targets[0]) == name:
             return ast.literal_eval(statement.value)
     return default

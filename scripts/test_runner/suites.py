@@ -1,0 +1,70 @@
+"""The jobs of the Rust and Python tests."""
+
+import json
+import re
+import sys
+from collections import Counter
+from functools import partial
+from pathlib import Path
+
+from .pytest_plugin import JOBS_FILE_NAME, OUTCOMES_FILE_NAME
+from .runner import CORE_COUNT, Job, Scheduling, read_output
+
+PYTEST_COMMAND = [sys.executable, "-m", "pytest", "-p", "scripts.test_runner.pytest_plugin", "-p", "no:cacheprovider"]
+# The tests of these crates never wait for real time.
+BACKGROUND_CRATES = {"model-check", "simulator"}
+# For a Rust test binary, and for a build that a Python test starts.
+THREAD_COUNT = str(min(CORE_COUNT, 8))
+
+
+def count_pytest_outcomes(directory: Path, expected_count: int) -> Counter[str]:
+    """A test that was collected but has no outcome counts as failed."""
+    path = directory / OUTCOMES_FILE_NAME
+    outcomes = Counter[str](json.loads(path.read_text()) if path.exists() else {})
+    return outcomes + Counter(failed=max(0, expected_count - outcomes.total()))
+
+
+def list_pytest_jobs(collection_directory: Path) -> list[Job]:
+    return [
+        Job(
+            name,
+            "Cases" if name.startswith("tests/cases/") else "Python tests",
+            [*PYTEST_COMMAND, name.partition("::")[0], f"--job={name}"],
+            Scheduling.QUEUED,
+            variables={"CARGO_BUILD_JOBS": THREAD_COUNT},
+            count_outcomes=partial(count_pytest_outcomes, expected_count=test_count),
+        )
+        for name, test_count in json.loads((collection_directory / JOBS_FILE_NAME).read_text()).items()
+    ]
+
+
+def count_rust_outcomes(directory: Path) -> Counter[str]:
+    """An output without a summary counts as a failed test."""
+    summaries = re.findall(r"^test result: \w+\. (\d+) passed; (\d+) failed; (\d+) ign", read_output(directory), re.M)
+    outcomes = Counter(failed=0 if summaries else 1)
+    for passed, failed, ignored in summaries:
+        outcomes.update(passed=int(passed), failed=int(failed), skipped=int(ignored))
+    return outcomes
+
+
+def list_rust_jobs(build_directory: Path) -> list[Job]:
+    """Returns a job for each test binary in the JSON messages of `cargo test --no-run`."""
+    jobs = []
+    for line in (build_directory / "messages.json").read_text().splitlines():
+        message = json.loads(line)
+        if message["reason"] != "compiler-artifact" or not message["profile"]["test"]:
+            continue
+        crate_directory = Path(message["manifest_path"]).parent
+        is_background = crate_directory.name in BACKGROUND_CRATES
+        job = Job(
+            str(Path(message["target"]["src_path"]).relative_to(Path.cwd())),
+            "Simulator and model check" if is_background else "Rust tests",
+            [message["executable"], *([] if is_background else ["--test-threads", THREAD_COUNT])],
+            Scheduling.BACKGROUND if is_background else Scheduling.QUEUED,
+            variables={"CARGO_MANIFEST_DIR": str(crate_directory)},
+            working_directory=crate_directory,
+            count_outcomes=count_rust_outcomes,
+        )
+        jobs.append(job)
+    assert jobs, f"{build_directory}/messages.json names no test binary"
+    return jobs
