@@ -1,0 +1,107 @@
+"""The runner behind scripts/test loses no failure, and keeps within its capacity."""
+
+import asyncio
+import sys
+from pathlib import Path
+
+import pytest
+from environment import REPOSITORY
+
+from scripts.test_runner.core_queue import CoreQueue
+from scripts.test_runner.runner import Job, Runner, Scheduling, read_output
+from scripts.test_runner.suites import PYTEST_COMMAND, count_rust_outcomes, list_pytest_jobs
+
+SAMPLE_TESTS = """
+import os, pytest
+
+@pytest.fixture(scope="module")
+def shared():
+    yield
+    raise RuntimeError
+
+def test_first_with_fixture(shared): pass
+def test_second_with_fixture(shared): pass
+
+@pytest.mark.parametrize("value", [0, 1])
+def test_separate(tmp_path, value): assert value
+
+@pytest.mark.parametrize("value", [0, 1])
+def test_together(value): pass
+
+def test_exit_without_outcome(): os._exit(0)
+"""
+
+
+@pytest.fixture
+def runner(tmp_path):
+    return Runner(tmp_path, {})
+
+
+def run_script(runner, script, **fields):
+    return asyncio.run(runner.run_job(Job("job", "phase", ["bash", "-c", script], Scheduling.QUEUED, **fields)))
+
+
+def test_queue_starts_the_longest_job_first_and_keeps_within_its_capacity():
+    core_counts = {10: 1, 50: 2, 30: 9, 40: 2, 20: 3}
+    running_jobs, states = [], []
+
+    async def run_job(queue, seconds):
+        async with queue.reserve_cores(core_counts[seconds], seconds):
+            running_jobs.append(seconds)
+            states.append(running_jobs.copy())
+            # Enough turns of the event loop to admit every job that fits.
+            for _ in range(100):
+                await asyncio.sleep(0)
+            running_jobs.remove(seconds)
+
+    async def run_jobs():
+        queue = CoreQueue(capacity=4, start_interval_seconds=0)
+        await asyncio.gather(*(run_job(queue, seconds) for seconds in core_counts))
+
+    asyncio.run(run_jobs())
+    assert states == [[50], [50, 40], [30], [20], [20, 10]]
+
+
+def test_every_pytest_test_is_in_one_job_and_every_failure_counts(runner, tmp_path, monkeypatch):
+    (tmp_path / "test_sample.py").write_text(SAMPLE_TESTS)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("PYTHONPATH", str(REPOSITORY))
+
+    async def run_jobs():
+        command = [*PYTEST_COMMAND, "--collect-only"]
+        collection = await runner.run_job(Job("collect", "phase", command, Scheduling.IMMEDIATE))
+        return await asyncio.gather(*map(runner.run_job, list_pytest_jobs(collection.directory)))
+
+    assert {result.job.name: (result.is_success, result.outcomes) for result in asyncio.run(run_jobs())} == {
+        "test_sample.py": (False, {"passed": 2, "failed": 1}),
+        "test_sample.py::test_separate[0]": (False, {"failed": 1}),
+        "test_sample.py::test_separate[1]": (True, {"passed": 1}),
+        "test_sample.py::test_together": (True, {"passed": 2}),
+        "test_sample.py::test_exit_without_outcome": (False, {"failed": 1}),
+    }
+    assert not runner.finish_run()
+
+
+@pytest.mark.parametrize(
+    ("script", "is_success"),
+    [
+        ("echo 'test result: ok. 3 passed; 0 failed; 1 ignored'", True),
+        ("echo 'test result: ok. 3 passed; 0 failed; 1 ignored'; kill -KILL $$", False),
+        ("echo 'test result: FAILED. 3 passed; 1 failed; 0 ignored'; exit 101", False),
+        ("echo 'running 3 tests'", False),
+    ],
+    ids=["passed", "killed", "failed", "no_summary"],
+)
+def test_rust_job_needs_a_summary_and_exit_code_0(runner, script, is_success):
+    result = run_script(runner, script, count_outcomes=count_rust_outcomes)
+    assert runner.finish_run() == is_success
+    assert result.directory.exists() != is_success
+
+
+def test_detached_process_is_charged_to_its_job_and_killed(runner):
+    program = "import os, time\nwhile time.process_time() < 0.5: pass\nprint(os.getpid(), flush=True)\ntime.sleep(600)"
+    script = 'read -r pid < <(setsid --fork "$PYTHON" -c "$PROGRAM"); echo "$pid"'
+    result = run_script(runner, script, variables={"PYTHON": sys.executable, "PROGRAM": program})
+    assert result.is_success
+    assert result.duration.cpu_seconds >= 0.5
+    assert not Path("/proc", str(int(read_output(result.directory)))).exists()
