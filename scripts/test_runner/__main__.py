@@ -21,7 +21,7 @@ async def run_suites(runner: Runner, target_directory: Path) -> None:
         return await build_binary("normal") and await build_binary("clients")
 
     fault_build = asyncio.create_task(build_binary("fault-injection"))
-    builds = asyncio.gather(build_product(), fault_build, build_binary("releases"))
+    builds = asyncio.gather(build_product(), fault_build)
 
     async def run_python_tests() -> None:
         if all(await builds):

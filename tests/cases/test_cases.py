@@ -16,7 +16,6 @@ from postgres_server import find_program
 CASE_DIRECTORY = Path(__file__).parent
 TIMEOUT_SECONDS = 540
 PACKAGES = {"java": "default-jdk-headless", "ip": "iproute2", "nft": "nftables"}
-RELEASE_COMMITS = {"release-0.1.0": "69484ef", "release-0.2.0": "cf09303"}
 IS_CONTROL = bool(os.environ.get("ATTESTLOG_CONTROL"))
 
 
@@ -34,9 +33,6 @@ def check_requirement(name):
         case "root":
             if not can_create_namespaces():
                 pytest.skip("needs root, with the permission to create network and mount namespaces")
-        case _ if commit := RELEASE_COMMITS.get(name):
-            if f"ATTESTLOG_BIN_{commit.upper()}" not in os.environ:
-                pytest.skip(f"needs {name}, which scripts/test builds if the git history has commit {commit}")
         case "libfaketime":
             require_library("faketime/libfaketimeMT.so.1", name)
         case "postgres":
