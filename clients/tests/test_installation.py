@@ -33,7 +33,7 @@ def run_command(*arguments, directory, **variables):
 def git_url(tmp_path_factory):
     """Of a repository with the checkout's current sources, committed or not."""
     directory = tmp_path_factory.mktemp("repository")
-    for name in ("clients", "crates", "fuzz"):
+    for name in (".cargo", "clients", "crates", "fuzz"):
         shutil.copytree(REPOSITORY / name, directory / name, ignore=shutil.ignore_patterns("target", "corpus"))
     for name in (".gitignore", "Cargo.lock", "Cargo.toml", "LICENSE"):
         shutil.copy(REPOSITORY / name, directory)

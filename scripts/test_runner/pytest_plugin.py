@@ -11,6 +11,8 @@ from pathlib import Path
 
 import pytest
 
+from .runner import TEMPORARY_DIRECTORY_NAME
+
 JOBS_FILE_NAME = "jobs.json"
 OUTCOMES_FILE_NAME = "outcomes.json"
 
@@ -21,7 +23,7 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_configure(config: pytest.Config) -> None:
-    config.option.basetemp = Path(os.environ["JOB_DIRECTORY"], "tmp")
+    config.option.basetemp = Path(os.environ["JOB_DIRECTORY"], TEMPORARY_DIRECTORY_NAME)
 
 
 def get_job_name(item: pytest.Item) -> str:

@@ -25,6 +25,7 @@ CAPACITY = CORE_COUNT * 0.95
 START_INTERVAL_SECONDS = 0.1
 # A job's load comes in bursts, so it reserves this multiple of its mean, and at least one core.
 PEAK_TO_MEAN_RATIO = 1.5
+TEMPORARY_DIRECTORY_NAME = "tmp"
 
 
 class Duration(NamedTuple):
@@ -110,7 +111,10 @@ class Runner:
         self.results.append(result)
         verdict = "ok" if result.is_success else "FAILED"
         print(f"[{self.get_elapsed_seconds():4.0f} s] {verdict} {job.name} ({seconds:.1f} s)", flush=True)
-        if not result.is_success:
+        if result.is_success:
+            # Module-scoped clusters would otherwise leave tens of gigabytes by the end of the run.
+            await asyncio.to_thread(shutil.rmtree, directory / TEMPORARY_DIRECTORY_NAME, ignore_errors=True)
+        else:
             print(f"{read_output(directory)}\n{job.name} exited with {exit_code}", flush=True)
         return result
 
