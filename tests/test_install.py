@@ -3,7 +3,11 @@
 import os
 import subprocess
 
+import pytest
 from environment import REPOSITORY, get_binary_path, reserve_ports
+
+# Both builds replace target/release/attestlog.
+pytestmark = pytest.mark.single_job
 
 
 def run_command(*command, directory):

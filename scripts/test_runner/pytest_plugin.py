@@ -1,7 +1,7 @@
 """Divides pytest's tests into jobs, and runs the one that --job names.
 
-Tests of one file that use a fixture of more than function scope are one job. So are the parameters of one function,
-unless it uses `tmp_path`, as a test with its own cluster does.
+Tests of one file that use a fixture of more than function scope, or have the marker `single_job`, are one job.
+So are the parameters of one function, unless it uses `tmp_path`, as a test with its own cluster does.
 """
 
 import json
@@ -29,11 +29,12 @@ def pytest_configure(config: pytest.Config) -> None:
 def get_job_name(item: pytest.Item) -> str:
     assert isinstance(item, pytest.Function), item
     definitions = item._fixtureinfo.name2fixturedefs
-    if any(
+    has_shared_fixture = any(
         definition.scope != "function" and name != "tmp_path_factory"
         for name in definitions
         for definition in definitions[name]
-    ):
+    )
+    if has_shared_fixture or item.get_closest_marker("single_job"):
         return item.nodeid.partition("::")[0]
     return item.nodeid if "tmp_path" in definitions else item.nodeid.partition("[")[0]
 
