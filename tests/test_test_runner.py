@@ -2,6 +2,8 @@
 
 import asyncio
 import sys
+from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -9,7 +11,13 @@ from environment import REPOSITORY
 
 from scripts.test_runner.core_queue import CoreQueue
 from scripts.test_runner.runner import Job, Runner, Scheduling, read_output
-from scripts.test_runner.suites import PYTEST_COMMAND, count_rust_outcomes, list_pytest_jobs
+from scripts.test_runner.suites import (
+    PYTEST_COMMAND,
+    count_rust_outcomes,
+    create_rust_build_job,
+    list_pytest_jobs,
+    list_rust_jobs,
+)
 
 SAMPLE_TESTS = """
 import os, pytest
@@ -30,6 +38,12 @@ def test_together(value): pass
 
 def test_exit_without_outcome(): os._exit(0)
 """
+SAMPLE_CRATE = {
+    "Cargo.toml": '[package]\nname = "sample"\nedition = "2024"\n[workspace]',
+    "src/lib.rs": "//! ```\n//! panic!();\n//! ```\n#[test] fn pass() {}",
+    "tests/mixed.rs": "#[test] fn pass() {} #[test] fn fail() { panic!() } #[test] #[ignore] fn skip() {}",
+    "examples/example.rs": "fn main() { panic!() }",
+}
 
 
 @pytest.fixture
@@ -80,6 +94,28 @@ def test_every_pytest_test_is_in_one_job_and_every_failure_counts(runner, tmp_pa
         "test_sample.py::test_exit_without_outcome": (False, {"failed": 1}),
     }
     assert not runner.finish_run()
+
+
+def test_every_rust_test_binary_and_the_doctests_are_jobs(runner, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name, source in SAMPLE_CRATE.items():
+        Path(name).parent.mkdir(exist_ok=True)
+        Path(name).write_text(source)
+    cargo_test = ["cargo", "test", "--target-dir=target"]
+
+    async def run_job(job):
+        # The CI run's own background jobs would delay this one.
+        return await runner.run_job(replace(job, scheduling=Scheduling.IMMEDIATE))
+
+    async def run_jobs():
+        build = await run_job(create_rust_build_job(cargo_test))
+        return await asyncio.gather(*map(run_job, list_rust_jobs(cargo_test, build.directory)))
+
+    assert {result.job.name: (result.is_success, result.outcomes) for result in asyncio.run(run_jobs())} == {
+        "src/lib.rs": (True, Counter(passed=1)),
+        "tests/mixed.rs": (False, Counter(passed=1, failed=1, skipped=1)),
+        "doctests": (False, Counter(failed=1)),
+    }
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .runner import Job, Runner, Scheduling, read_durations
-from .suites import PYTEST_COMMAND, count_rust_outcomes, list_pytest_jobs, list_rust_jobs
+from .suites import PYTEST_COMMAND, create_rust_build_job, list_pytest_jobs, list_rust_jobs
 
 DURATIONS_PATH = Path("tests/durations.csv")
 
@@ -34,18 +34,12 @@ async def run_suites(runner: Runner, target_directory: Path) -> None:
         # The two builds share a target directory, which Cargo locks.
         if not await fault_build:
             return
-        phase = "Build: Rust tests"
         cargo_test = ["cargo", "test", "--locked", "--release", "--workspace"]
-        variables = {"CARGO_TARGET_DIR": str(target_directory / "test-features")}
-        redirection = ["bash", "-c", '"$@" >"$JOB_DIRECTORY/messages.json"', "bash"]
-        command = [*redirection, *cargo_test, "--no-run", "--message-format=json-render-diagnostics"]
-        build = await runner.run_job(Job("build Rust tests", phase, command, Scheduling.BACKGROUND, variables))
+        cargo_test.append(f"--target-dir={target_directory / 'test-features'}")
+        build = await runner.run_job(create_rust_build_job(cargo_test))
         if build.is_success:
             await builds
-            command = [*cargo_test, "--doc", "--no-fail-fast"]
-            doctests = Job("doctests", "Doctests", command, Scheduling.BACKGROUND, variables)
-            doctests.count_outcomes = count_rust_outcomes
-            await asyncio.gather(*map(runner.run_job, [doctests, *list_rust_jobs(build.directory)]))
+            await asyncio.gather(*map(runner.run_job, list_rust_jobs(cargo_test, build.directory)))
 
     await asyncio.gather(run_python_tests(), run_rust_tests())
 

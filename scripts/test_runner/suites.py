@@ -11,6 +11,7 @@ from .pytest_plugin import JOBS_FILE_NAME, OUTCOMES_FILE_NAME
 from .runner import CORE_COUNT, Job, Scheduling, read_output
 
 PYTEST_COMMAND = [sys.executable, "-m", "pytest", "-p", "scripts.test_runner.pytest_plugin", "-p", "no:cacheprovider"]
+MESSAGES_FILE_NAME = "messages.json"
 # The tests of these crates never wait for real time.
 BACKGROUND_CRATES = {"model-check", "simulator"}
 # For a Rust test binary, and for a build that a Python test starts.
@@ -47,10 +48,16 @@ def count_rust_outcomes(directory: Path) -> Counter[str]:
     return outcomes
 
 
-def list_rust_jobs(build_directory: Path) -> list[Job]:
-    """Returns a job for each test binary in the JSON messages of `cargo test --no-run`."""
+def create_rust_build_job(cargo_test: list[str]) -> Job:
+    redirection = ["bash", "-c", f'"$@" >"$JOB_DIRECTORY/{MESSAGES_FILE_NAME}"', "bash"]
+    command = [*redirection, *cargo_test, "--no-run", "--message-format=json-render-diagnostics"]
+    return Job("build Rust tests", "Build: Rust tests", command, Scheduling.BACKGROUND)
+
+
+def list_rust_jobs(cargo_test: list[str], build_directory: Path) -> list[Job]:
+    """Returns a job for each test binary that the build job has named, and one for the doctests."""
     jobs = []
-    for line in (build_directory / "messages.json").read_text().splitlines():
+    for line in (build_directory / MESSAGES_FILE_NAME).read_text().splitlines():
         message = json.loads(line)
         if message["reason"] != "compiler-artifact" or not message["profile"]["test"]:
             continue
@@ -66,5 +73,6 @@ def list_rust_jobs(build_directory: Path) -> list[Job]:
             count_outcomes=count_rust_outcomes,
         )
         jobs.append(job)
-    assert jobs, f"{build_directory}/messages.json names no test binary"
-    return jobs
+    assert jobs, f"{build_directory / MESSAGES_FILE_NAME} names no test binary"
+    command = [*cargo_test, "--doc", "--no-fail-fast"]
+    return [*jobs, Job("doctests", "Doctests", command, Scheduling.BACKGROUND, count_outcomes=count_rust_outcomes)]
