@@ -269,7 +269,7 @@ fn deliver_stream_messages(messages: Vec<StreamMessage>) {
         .expect("an empty disk opens");
     let membership = attestlog_types::Membership::from_genesis(genesis.clone(), node, key);
     let replica = Replica::new(membership, store.reader.clone(), &store.recovered);
-    replica.intake.lock().set_builders(vec![node, origin]);
+    replica.intake.lock().set_builders(vec![node, origin], None);
     let mut now_us = 0;
     for message in messages {
         replica.handle_stream_message(origin, message, || {});

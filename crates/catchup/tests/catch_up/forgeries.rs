@@ -44,7 +44,7 @@ impl Fixture {
                 attestlog_ledger::compute_manifest(accounts, &genesis.signers).unwrap().compute_state_root();
         });
         let node = Node::start(&keys, 1, MemoryFileSystem::new(0));
-        node.replica.intake.lock().set_builders(vec![1]);
+        node.replica.intake.lock().set_builders(vec![1], None);
         Self { keys, node, next_id: 0, batch_count: 0, now_us: 0 }
     }
 
