@@ -9,6 +9,7 @@ mod log_limit;
 mod logging;
 mod node;
 mod output;
+mod path_arguments;
 mod recover;
 mod runtime;
 mod setup;
@@ -18,7 +19,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use logging::LogFormat;
 
@@ -116,13 +117,17 @@ fn run_command(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, log_format } = Arguments::parse();
+    let mut definition = Arguments::command();
+    let matches = definition.get_matches_mut();
+    let Arguments { command, log_format } =
+        Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.format(&mut definition).exit());
     runtime::set_purge_delay(runtime::DEFAULT_PURGE_DELAY);
     runtime::abort_on_panic();
     logging::initialize_logging(log_format);
     runtime::raise_open_file_limit();
     let flush_timeout = if command.is_server() { SERVER_FLUSH_TIMEOUT } else { Duration::MAX };
-    let result = run_command(command);
+    let result =
+        path_arguments::check_path_arguments(&definition, &matches).and_then(|()| run_command(command));
     match (&result, log_format) {
         (Ok(()), _) => {}
         (Err(error), LogFormat::Text) => logging::queue_line(format!("error: {error:#}\n").as_bytes()),

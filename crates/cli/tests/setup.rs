@@ -214,3 +214,20 @@ fn cluster_commands_refuse_invalid_options() {
     }
     workspace.expect_error("cluster status --dir cluster", "is not a cluster directory");
 }
+
+#[test]
+fn url_in_place_of_a_path_is_refused_before_anything_is_written() {
+    let directory = tempfile::tempdir().unwrap();
+    for (arguments, name) in [
+        ("backup verifier-0 --dir cluster --output s3://bucket/monday", "--output"),
+        ("generate accounts --count 1 --output gs://bucket/accounts.csv", "--output"),
+        ("keygen --dir s3://bucket --name verifier-0", "--dir"),
+        ("import transfers --dir cluster https://example.test/transfers.csv", "<FILE>"),
+    ] {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_attestlog"));
+        let output = command.args(arguments.split(' ')).current_dir(&directory).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.starts_with(&format!("error: {name} is a URL")), "{arguments}: {message}");
+        assert_eq!((output.status.code(), directory.path().read_dir().unwrap().count()), (Some(1), 0));
+    }
+}

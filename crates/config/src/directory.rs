@@ -39,6 +39,7 @@ pub struct ClusterDirectory {
 impl ClusterDirectory {
     /// Refers to `path`, which need not exist yet.
     pub fn new(path: impl AsRef<Path>) -> Result<Self> {
+        crate::check_local_path("the cluster directory", path.as_ref())?;
         Ok(Self { root: std::path::absolute(path).context("the cluster directory's path is invalid")? })
     }
 

@@ -10,6 +10,7 @@ mod directory;
 mod epoch_files;
 pub mod files;
 pub mod genesis_files;
+mod local_path;
 mod settings;
 mod token_grant;
 mod tokens;
@@ -18,6 +19,7 @@ pub use addresses::{Addresses, ListenAddresses, NodeAddresses, is_host_name};
 pub use directory::{ClusterDirectory, GATEWAY_NAME, SUBMITTER_COUNT, derive_submitter_key};
 pub use epoch_files::load_epoch_chain;
 pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
+pub use local_path::check_local_path;
 pub use settings::{
     GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration,
     check_range, get_worker_thread_count, parse_delay, parse_timeout,

@@ -12,6 +12,7 @@ use attestlog_types::MAX_BLOCK_ENTRIES;
 use humantime_serde::re::humantime;
 
 use super::{GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, get_default_data_directory};
+use crate::check_local_path;
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_hours(24);
@@ -59,7 +60,8 @@ impl NodeConfig {
     pub(crate) fn validate_and_resolve(&mut self, root: &Path, name: &str) -> Result<()> {
         check_range("worker_threads", self.worker_threads.map(NonZeroUsize::get), WORKER_THREADS)?;
         check_duration("retention", self.retention, SECOND..=100 * YEAR)?;
-        resolve_paths(root, [&mut self.data_directory, &mut self.archive_directory]);
+        resolve_path(root, "data_directory", &mut self.data_directory)?;
+        resolve_path(root, "archive_directory", &mut self.archive_directory)?;
         self.validate_directories(root, name)?;
         self.listen.validate()?;
         self.tuning.validate()?;
@@ -109,8 +111,8 @@ impl HttpConfig {
         );
         check_range("http.max_connections", Some(self.max_connections), 1..=1 << 20)?;
         check_duration("http.idle_timeout", Some(self.idle_timeout), SECOND..=DAY)?;
-        resolve_paths(root, [&mut self.tls_certificate, &mut self.tls_private_key]);
-        Ok(())
+        resolve_path(root, "http.tls_certificate", &mut self.tls_certificate)?;
+        resolve_path(root, "http.tls_private_key", &mut self.tls_private_key)
     }
 }
 
@@ -176,8 +178,31 @@ fn check_port(key: &str, address: Option<SocketAddr>) -> Result<()> {
     check_range(&format!("the port of {key}"), address.map(|address| address.port()), 1..=u16::MAX)
 }
 
-fn resolve_paths(root: &Path, paths: [&mut Option<PathBuf>; 2]) {
-    for path in paths.into_iter().flatten() {
+fn resolve_path(root: &Path, key: &str, path: &mut Option<PathBuf>) -> Result<()> {
+    if let Some(path) = path {
+        check_local_path(key, path)?;
         *path = root.join(&path);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_path_setting_refuses_a_url() {
+        let settings = r#"
+            retention = "1d"
+            data_directory = "PATH/data"
+            archive_directory = "PATH/archive"
+            http.tls_certificate = "PATH/certificate"
+            http.tls_private_key = "PATH/key""#;
+        for key in ["data_directory", "archive_directory", "http.tls_certificate", "http.tls_private_key"] {
+            let text = settings.replace(&format!("{key} = \"PATH"), &format!("{key} = \"s3://bucket"));
+            let mut config: NodeConfig = toml::from_str(&text).unwrap();
+            let message = config.validate_and_resolve(Path::new("/cluster"), "node").unwrap_err().to_string();
+            assert!(message.starts_with(&format!("{key} is a URL")), "{message}");
+        }
     }
 }
