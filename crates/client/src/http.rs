@@ -55,7 +55,7 @@ use tokio::time::Instant;
 
 pub use accounts::{AccountRead, ProvenAccount};
 pub use collector::OutcomeReport;
-pub use connector::Authorities;
+pub use connector::{Authorities, TcpConnector, create_tcp_connector};
 pub use error::ClientError;
 pub use follower::{Cursor, EntryBatch, FollowerState};
 pub use lookup::LookupItem;

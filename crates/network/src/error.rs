@@ -20,7 +20,7 @@ pub enum StartError {
 /// Why a connection was not established.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectError {
-    #[error("{0}")]
+    #[error(transparent)]
     Io(#[from] io::Error),
     #[error("the {stage} did not complete within {timeout:?}")]
     Timeout { stage: &'static str, timeout: Duration },

@@ -11,14 +11,18 @@ use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::dial::connect_socket;
 use crate::error::{ConnectError, Rejection};
 use crate::frame::{Frame, FrameDecoder, write_frames};
-use crate::socket::{FailureDetection, configure_socket, connect_socket};
+use crate::socket::{FailureDetection, configure_socket};
 use crate::tls::get_remote_key;
 
 /// Identifies the frames and messages of the peer and client ports. Both ends must have the same, so raise it in each
 /// release that changes them incompatibly. Releases up to 0.3.0 send at most 103, and accept at most 104.
 const WIRE_VERSION: u16 = 200;
+/// Includes one SYN retransmission (after 1 s) but not the later ones, whose back-off would delay
+/// reconnection after a partition.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 4096;
 /// rustls asks its socket for 4 KiB at a time. This buffer turns that into one system call for 16 reads.
@@ -52,7 +56,7 @@ impl Dialer<'_> {
         address: &str,
         request: impl BorshSerialize,
     ) -> Result<(SecureStream, Reply), ConnectError> {
-        let socket = connect_socket(address).await?;
+        let socket = connect_socket(address, CONNECT_TIMEOUT).await?;
         configure_socket(&socket, self.detection)?;
         limit_handshake_time(async {
             let mut stream = self.connect_tls(socket).await?;

@@ -8,6 +8,7 @@
 
 mod client;
 mod descriptors;
+mod dial;
 #[cfg(feature = "peers")]
 pub mod dissemination;
 mod error;
@@ -28,6 +29,7 @@ pub use client::{
     FrameReader, FrameSender, connect_client,
 };
 pub use descriptors::DescriptorBudget;
+pub use dial::connect_socket;
 #[cfg(feature = "fuzzing")]
 pub use dissemination::fuzzing;
 #[cfg(feature = "peers")]

@@ -1,4 +1,4 @@
-//! TCP sockets: binding, dialing and the options that bound failure detection.
+//! TCP sockets: binding, and the options that bound failure detection.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -8,13 +8,10 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
-use crate::error::{ConnectError, StartError};
+use crate::error::StartError;
 
 /// Every peer may dial at once after a restart. The kernel caps this at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
-/// Includes one SYN retransmission (after 1 s) but not the later ones, whose back-off would delay
-/// reconnection after a partition.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1800);
 
 /// How soon the kernel reports an unreachable remote end.
 #[derive(Clone, Copy)]
@@ -71,23 +68,9 @@ pub fn open_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-/// Resolves `address` (`host:port`) and connects to the first result that answers.
-pub(crate) async fn connect_socket(address: &str) -> Result<TcpStream, ConnectError> {
-    let mut last_error = ConnectError::Io(io::ErrorKind::AddrNotAvailable.into());
-    for resolved in tokio::net::lookup_host(address).await? {
-        last_error =
-            match tokio::time::timeout(CONNECT_TIMEOUT, create_socket(resolved)?.connect(resolved)).await {
-                Ok(Ok(stream)) => return Ok(stream),
-                Ok(Err(error)) => error.into(),
-                Err(_) => ConnectError::Timeout { stage: "TCP connection", timeout: CONNECT_TIMEOUT },
-            };
-    }
-    Err(last_error)
-}
-
 /// Dialing sockets set `SO_REUSEADDR` too. Otherwise one whose ephemeral port equals the port of a
 /// stopped node on the same machine would keep that node from binding it again.
-fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     Ok(socket)

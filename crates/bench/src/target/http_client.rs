@@ -8,6 +8,7 @@ use std::task::{Context as TaskContext, Waker};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use attestlog_client::http::{TcpConnector, create_tcp_connector};
 use attestlog_network::{create_https_config, read_certificates};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -15,7 +16,6 @@ use hyper::client::conn::http1;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::{Method, Request, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::RootCertStore;
@@ -30,7 +30,7 @@ pub(super) struct HttpClient {
     base_url: Uri,
     host: HeaderValue,
     authorization: HeaderValue,
-    connector: HttpsConnector<HttpConnector>,
+    connector: HttpsConnector<TcpConnector>,
     /// The callers bound their concurrent requests, and so this.
     #[expect(clippy::vec_box, reason = "a connection is large, and moves twice for each request")]
     idle_connections: Mutex<Vec<Box<Connection>>>,
@@ -123,7 +123,7 @@ impl Connection {
     }
 }
 
-fn create_connector(ca_path: Option<&Path>) -> Result<HttpsConnector<HttpConnector>> {
+fn create_connector(ca_path: Option<&Path>) -> Result<HttpsConnector<TcpConnector>> {
     let certificates =
         ca_path.map(read_certificates).transpose().map_err(anyhow::Error::msg)?.unwrap_or_default();
     if let Some(path) = ca_path {
@@ -132,14 +132,11 @@ fn create_connector(ca_path: Option<&Path>) -> Result<HttpsConnector<HttpConnect
     }
     let public_roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
     let tls_config = create_https_config(public_roots, certificates).expect("the public roots are valid");
-    let mut tcp_connector = HttpConnector::new();
-    tcp_connector.enforce_http(false);
-    tcp_connector.set_nodelay(true);
     Ok(HttpsConnectorBuilder::new()
         .with_tls_config(tls_config)
         .https_or_http()
         .enable_http1()
-        .wrap_connector(tcp_connector))
+        .wrap_connector(create_tcp_connector()))
 }
 
 #[cfg(test)]

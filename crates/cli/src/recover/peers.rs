@@ -11,13 +11,11 @@ use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_config::{ClusterDirectory, NodeAddresses};
 use attestlog_consensus::Message;
 use attestlog_driver::PeerFrame;
-use attestlog_network::{Lane, PeerHandler, PeerNetwork, Runtimes};
+use attestlog_network::{Lane, PeerHandler, PeerNetwork, Runtimes, connect_socket};
 use attestlog_types::{Membership, NodeIndex};
 use bytes::Bytes;
-use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(250);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -55,7 +53,7 @@ impl PeerClient {
     /// Returns those of `nodes` with an open port. While a node loads its state, only its client port is open.
     pub fn filter_started_nodes(&self, nodes: impl Iterator<Item = NodeIndex>) -> BTreeSet<NodeIndex> {
         let probe_port = |(node, address): (NodeIndex, String)| async move {
-            matches!(timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_))).then_some(node)
+            connect_socket(&address, CONNECT_TIMEOUT).await.is_ok().then_some(node)
         };
         let ports = nodes.flat_map(|node| {
             let NodeAddresses { peer, client, .. } = &self.addresses[&node];

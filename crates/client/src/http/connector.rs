@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use attestlog_network::{create_https_config, create_tls_provider, read_certificates};
+use attestlog_network::{
+    ConnectError, connect_socket, create_https_config, create_tls_provider, read_certificates,
+};
 use hyper::Uri;
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
@@ -14,13 +16,16 @@ use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tower::util::BoxCloneSyncService;
-use tower::{BoxError, ServiceExt};
+use tower::{BoxError, ServiceExt, service_fn};
 
 use super::ClientError;
 
+/// A request's own timeout usually ends an attempt first.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_PROXY_PORT: u16 = 1080;
 const LOOPBACK_HOSTS: &str = "localhost,127.0.0.0/8,::1";
 
+pub type TcpConnector = BoxCloneSyncService<Uri, TokioIo<TcpStream>, ConnectError>;
 pub(super) type Connector = HttpsConnector<BoxCloneSyncService<Uri, TokioIo<TcpStream>, BoxError>>;
 
 /// The certificate authorities that `https` servers are checked against.
@@ -62,10 +67,20 @@ pub(super) fn create_tls_config<'a>(
     })
 }
 
+/// hyper's `HttpConnector` tries a name's addresses of one family in sequence, so a silent one would use up a request's time.
+pub fn create_tcp_connector() -> TcpConnector {
+    BoxCloneSyncService::new(service_fn(|uri: Uri| async move {
+        let default_port = if uri.scheme_str() == Some("https") { 443 } else { 80 };
+        let address =
+            format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(default_port));
+        let stream = connect_socket(&address, CONNECT_TIMEOUT).await?;
+        stream.set_nodelay(true)?;
+        Ok(TokioIo::new(stream))
+    }))
+}
+
 pub(super) fn create_connector(uri: &Uri, tls_config: &Arc<ClientConfig>) -> Result<Connector, ClientError> {
-    let mut tcp = HttpConnector::new();
-    tcp.enforce_http(false);
-    tcp.set_nodelay(true);
+    let tcp = create_tcp_connector();
     let transport = match select_proxy(uri, |name| std::env::var(name).ok())? {
         None => BoxCloneSyncService::new(tcp.map_err(BoxError::from)),
         Some((proxy_uri, intercept)) => {

@@ -21,6 +21,8 @@ use crate::trust_store::{has_custom_roots, load_certificates};
 use tls_connector::TlsConnector;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// `ureq` divides it among a name's addresses. Without it, a silent first one takes two thirds of `REQUEST_TIMEOUT`.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// `ca_path` names PEM certificates to trust instead of the system's authorities.
 pub fn create_agent(url: &str, ca_path: Option<&Path>) -> Result<Agent> {
@@ -28,6 +30,7 @@ pub fn create_agent(url: &str, ca_path: Option<&Path>) -> Result<Agent> {
     let config = Agent::config_builder()
         .proxy(select_proxy(&uri, |name| std::env::var(name).ok())?)
         .max_redirects(0)
+        .timeout_connect(Some(CONNECT_TIMEOUT))
         .timeout_global(Some(REQUEST_TIMEOUT))
         .http_status_as_error(false)
         .build();
