@@ -41,8 +41,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a client may leave its response unread.
 #[cfg(target_os = "linux")]
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Longer than the longest wait of any handler, so a clean shutdown answers every accepted request.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+/// A submission takes up to 10 s, so one whose body arrives later in the drain could lose its reply.
+const DRAIN_ADMISSION_TIMEOUT: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
@@ -144,6 +145,7 @@ pub async fn serve(listener: HttpListener, router: Router, shutdown: impl Future
         });
     }
     drop(listener);
+    table.end_admissions(DRAIN_ADMISSION_TIMEOUT);
     stopping.cancel();
     connections.close();
     if timeout(DRAIN_TIMEOUT, connections.wait()).await.is_err() {
@@ -203,7 +205,7 @@ impl HttpServer {
         connection: &Arc<Connection>,
     ) -> io::Result<()> {
         let service = service_fn(|mut request: Request<Incoming>| {
-            connection.set_busy(true);
+            connection.begin_request();
             request.extensions_mut().insert(connection.clone());
             let request = SharedBody::wrap_request(request);
             let (body, connection) = (request.body().clone(), connection.clone());
@@ -214,7 +216,7 @@ impl HttpServer {
                     connection.replace_read_grant(None).and_then(|grant| grant.check_validity().err());
                 let mut response = problem.map_or(response, IntoResponse::into_response);
                 body.finish_request(&mut response).await;
-                connection.set_busy(false);
+                connection.end_request();
                 Ok::<_, Infallible>(response)
             }
         });

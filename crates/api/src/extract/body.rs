@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use super::json::{JsonRequest, parse_json};
 use crate::access::authenticate_header;
 use crate::scheduling::{FairSemaphore, Party, Quota, QuotaPermit, find_party, run_as_party, run_blocking};
+use crate::server::Connection;
 use crate::{ApiState, Problem};
 
 /// Twice the size of 8,192 transfers with every field at its longest.
@@ -115,6 +116,7 @@ pub struct RequestBody {
 }
 
 impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RequestBody {
+    connection: Option<Arc<Connection>>,
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
@@ -130,18 +132,18 @@ impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RequestBody {
         if received.is_err() {
             budgets.delay_refusal(grant.origin, byte_count, Duration::ZERO).await;
         }
-        Ok(Self { received: received?, state, authorization, grant })
+        Ok(Self { received: received?, state, authorization, grant, connection: parts.extensions.remove() })
     }
 }
 
 impl RequestBody {
     /// Runs `parse`, which should include every check whose time grows with the body. Fails unless the request's
-    /// token is still valid afterwards.
+    /// token is still valid afterwards, and its connection can stay open for the reply.
     pub async fn parse_bytes<T: Send + 'static>(
         self,
         parse: impl FnOnce(Bytes) -> Result<T, Problem> + Send + 'static,
     ) -> Result<T, Problem> {
-        let Self { received, state, authorization, grant } = self;
+        let Self { received, state, authorization, grant, connection } = self;
         let (budgets, byte_count) = (state.get_body_budgets(), received.count_bytes());
         let job = move || {
             let start_time = Instant::now();
@@ -161,7 +163,9 @@ impl RequestBody {
             let detail = "the token's scopes changed while the body was received";
             return Err(Problem::new(StatusCode::FORBIDDEN, detail));
         }
-        result
+        let value = result?;
+        connection.map(|connection| connection.admit_request()).transpose()?;
+        Ok(value)
     }
 
     /// Like [`Self::parse_bytes`]. `Content-Type` is ignored, since the routes that take JSON read no other format.
