@@ -27,7 +27,7 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 /// A body up to this size is bounded by `max_connections`, and is parsed on the thread that received it.
 const SMALL_BODY_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_SLOT_WAIT: Duration = Duration::from_secs(2);
+const MAX_SLOT_WAIT: Duration = Duration::from_secs(4);
 /// The time that one token's refused bodies may take: 10% of a core, in nanoseconds, after a burst of 1 s.
 const REFUSAL_BUDGET: Budget = Budget::new(100_000_000, 1_000_000);
 const MAX_REFUSAL_DELAY_US: u64 = 2_000_000;
@@ -36,7 +36,7 @@ const BYTE_COST: Duration = Duration::from_nanos(1);
 
 /// What the large bodies of all tokens share.
 struct BodyBudget {
-    /// For the bytes that have been received and not yet parsed.
+    /// For the bytes that have been received and not yet parsed. It bounds the queue of `parser_slots`.
     quota: Arc<Quota>,
     parser_slots: Arc<FairSemaphore>,
 }
@@ -45,7 +45,10 @@ impl BodyBudget {
     fn new(max_bytes: usize) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let slot_count = (core_count / 2).clamp(1, 4) as u32;
-        Self { quota: Quota::new(max_bytes), parser_slots: FairSemaphore::new(slot_count, MAX_SLOT_WAIT) }
+        Self {
+            quota: Quota::new(max_bytes),
+            parser_slots: FairSemaphore::without_estimate(slot_count, MAX_SLOT_WAIT),
+        }
     }
 }
 
@@ -113,10 +116,10 @@ pub struct RequestBody {
     state: ApiState,
     authorization: Option<HeaderValue>,
     grant: TokenGrant,
+    connection: Option<Arc<Connection>>,
 }
 
 impl<S: AsRef<ApiState> + Sync> FromRequest<S> for RequestBody {
-    connection: Option<Arc<Connection>>,
     type Rejection = Problem;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
@@ -234,7 +237,24 @@ async fn discard_body(mut body: Body, byte_count: &mut usize) {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::future::join_all;
+    use tokio::time::sleep;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_preempted_parse_gets_no_body_of_a_short_burst_refused() {
+        let slots = BodyBudget::new(MAX_BODY_BYTES).parser_slots;
+        let parse_body = async |arrival_ms, parse_ms| {
+            sleep(Duration::from_millis(arrival_ms)).await;
+            let _slot = slots.acquire(0).await.ok()?;
+            sleep(Duration::from_millis(parse_ms)).await;
+            Some(())
+        };
+        let bodies = [(0, 50)].into_iter().chain([(1, 60); 4]).chain([(51, 1); 900]);
+        let results = join_all(bodies.map(|(arrival_ms, parse_ms)| parse_body(arrival_ms, parse_ms))).await;
+        assert_eq!(results.iter().filter(|result| result.is_none()).count(), 0);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn refusals_beyond_the_budget_delay_only_their_own_token() {

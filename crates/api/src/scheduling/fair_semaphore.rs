@@ -17,6 +17,7 @@ type FlowKey = (Party, u8);
 pub struct FairSemaphore {
     slot_count: u32,
     reserved_count: u32,
+    max_expected_wait: Duration,
     max_wait: Duration,
     state: Mutex<State>,
 }
@@ -46,6 +47,7 @@ pub struct FairPermit {
 }
 
 impl FairSemaphore {
+    /// Refuses a read at once if its expected wait exceeds `max_wait`, and otherwise after twice that.
     pub fn new(slot_count: u32, max_wait: Duration) -> Arc<Self> {
         Self::with_reserve(slot_count, 0, max_wait)
     }
@@ -53,11 +55,18 @@ impl FairSemaphore {
     /// The last `reserved_count` free slots go only to parties that hold none. Use it if a read can hold its slot for
     /// longer than `max_wait`, as while it waits for a silent node.
     pub fn with_reserve(slot_count: u32, reserved_count: u32, max_wait: Duration) -> Arc<Self> {
-        Arc::new(Self { slot_count, reserved_count, max_wait, state: Mutex::default() })
+        let (max_expected_wait, max_wait) = (max_wait, 2 * max_wait);
+        Arc::new(Self { slot_count, reserved_count, max_expected_wait, max_wait, state: Mutex::default() })
     }
 
-    /// Waits for a slot on behalf of the current party. Fails at once if the expected wait exceeds `max_wait`, and
-    /// otherwise after twice that. Cancel safe.
+    /// Refuses only a job that has waited for `max_wait`. Use it for jobs that are shorter than the scheduler's delays,
+    /// whose durations predict no wait. The caller must bound the queue.
+    pub fn without_estimate(slot_count: u32, max_wait: Duration) -> Arc<Self> {
+        let max_expected_wait = Duration::MAX;
+        Arc::new(Self { slot_count, reserved_count: 0, max_expected_wait, max_wait, state: Mutex::default() })
+    }
+
+    /// Waits for a slot on behalf of the current party. Fails at once if the expected wait is too long. Cancel safe.
     pub async fn acquire(self: &Arc<Self>, class: u8) -> Result<FairPermit, QueryError> {
         let key = (find_party().unwrap_or_default(), class);
         let receiver = {
@@ -78,7 +87,9 @@ impl FairSemaphore {
                 return Ok(self.create_permit(key));
             }
             while flow.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
-            if flow.mean_cost * flow.waiters.len() as u32 * flow_count / self.slot_count > self.max_wait {
+            if flow.mean_cost * flow.waiters.len() as u32 * flow_count / self.slot_count
+                > self.max_expected_wait
+            {
                 return Err(QueryError::Overloaded);
             }
             // A flow gets no credit for the time in which it had no waiter.
@@ -87,7 +98,7 @@ impl FairSemaphore {
             flow.waiters.push_back(sender);
             receiver
         };
-        timeout(2 * self.max_wait, receiver).await.ok().and_then(Result::ok).ok_or(QueryError::Overloaded)
+        timeout(self.max_wait, receiver).await.ok().and_then(Result::ok).ok_or(QueryError::Overloaded)
     }
 
     fn create_permit(self: &Arc<Self>, key: FlowKey) -> FairPermit {
