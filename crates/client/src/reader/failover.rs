@@ -1,6 +1,6 @@
 //! Sends one query to as many nodes as it takes to get an answer that can be believed.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -57,8 +57,10 @@ struct Attempt<'a> {
     awaited: Vec<NodeIndex>,
     /// The least length of `awaited` while there are candidates.
     min_awaited_count: usize,
-    /// Nodes to ask again, unless some node has given a definite answer.
+    /// Nodes to ask again. Once some node has given a definite answer, only `overloaded_nodes` are.
     transient_failures: Vec<NodeIndex>,
+    /// The nodes whose latest reply shed the query. They are running, and may hold what the others lack.
+    overloaded_nodes: HashSet<NodeIndex>,
     has_definite_answer: bool,
     /// The stake that has given unproven answers, once there is one.
     claim_stake: Option<u64>,
@@ -265,6 +267,7 @@ impl<'a> Attempt<'a> {
             awaited: Vec::new(),
             min_awaited_count: 1,
             transient_failures: Vec::new(),
+            overloaded_nodes: HashSet::new(),
             has_definite_answer: false,
             claim_stake: None,
             not_found_stake: 0,
@@ -291,12 +294,17 @@ impl<'a> Attempt<'a> {
             self.reader.get_connection(node).demote_node();
         }
         if self.candidates.is_empty() && self.can_retry() {
-            self.candidates.extend(self.transient_failures.drain(..));
+            let failed_nodes = std::mem::take(&mut self.transient_failures);
+            self.candidates = failed_nodes.into_iter().filter(|node| self.is_retried(node)).collect();
         }
     }
 
+    fn is_retried(&self, node: &NodeIndex) -> bool {
+        !self.has_definite_answer || self.overloaded_nodes.contains(node)
+    }
+
     fn can_retry(&self) -> bool {
-        !self.has_definite_answer && !self.transient_failures.is_empty()
+        self.transient_failures.iter().any(|node| self.is_retried(node))
     }
 
     fn handle_verdict<T>(
@@ -306,6 +314,10 @@ impl<'a> Attempt<'a> {
     ) -> Option<Result<T, ReadError>> {
         self.awaited.retain(|awaited| *awaited != node);
         self.has_definite_answer |= !verdict.as_ref().is_err_and(NodeError::is_transient);
+        match verdict {
+            Err(NodeError::Query(QueryError::Overloaded)) => self.overloaded_nodes.insert(node),
+            _ => self.overloaded_nodes.remove(&node),
+        };
         let stake = self.committee.get_stake(node);
         match verdict {
             Ok(Verdict::Accept(value)) => return Some(Ok(value)),
@@ -359,6 +371,13 @@ impl<'a> Attempt<'a> {
     }
 
     fn into_error(self) -> ReadError {
+        // Less stake may be faulty, and must not fail a read that has partial answers.
+        let overloaded_stake = self.overloaded_nodes.iter().map(|node| self.committee.get_stake(*node)).sum();
+        if let Some(node) =
+            self.overloaded_nodes.iter().min().filter(|_| self.committee.is_blocking(overloaded_stake))
+        {
+            return self.reader.make_node_error(*node, QueryError::Overloaded.into());
+        }
         if let Some(message) = self.pruned_message {
             return ReadError::Pruned { message, is_permanent: self.possible_holder_count == 0 };
         }

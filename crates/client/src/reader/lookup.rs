@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, NodeIndex, TransferId};
-use futures_util::stream::{self, StreamExt};
+use futures_util::stream::{self, SelectAll, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
 use super::failover::{Candidates, Verdict};
@@ -19,6 +19,8 @@ pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
 /// each block is decoded and cached by a few nodes instead of all. See `journal/retry-floods.md`.
 const PARTITION_PERIOD_MS: u64 = 256;
 const MAX_CONCURRENT_QUERIES: usize = 32;
+/// Twice a node's slots for old ids. It would shed a longer queue.
+const MAX_QUERIES_PER_NODE: usize = 4;
 /// Each period costs a node about a millisecond, and a query must end long before the client asks another node.
 const MAX_QUERY_PERIODS: usize = 32;
 
@@ -74,10 +76,23 @@ impl Survey {
     }
 }
 
+/// What a lookup has established so far.
+struct Findings {
+    results: Vec<LookupResult>,
+    /// The nodes that may hold an `Unconfirmed` id.
+    awaited_nodes: BTreeSet<NodeIndex>,
+}
+
+impl Findings {
+    fn new(id_count: usize) -> Self {
+        Self { results: vec![LookupResult::Unconfirmed; id_count], awaited_nodes: BTreeSet::new() }
+    }
+}
+
 impl Reader {
-    /// Returns what the log says about each of `ids`, in order.
+    /// Returns what the log says about each of `ids`, in order. Fails if the nodes are too slow or too busy for any of them.
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
-        self.lookup_ids_within(ids, LookupLimits::default()).await
+        Ok(self.lookup_ids_with_detail(ids).await?.0)
     }
 
     /// Like `lookup_ids`. If an id is `Unconfirmed` because of nodes that may hold it, it also returns a text that names them.
@@ -85,35 +100,42 @@ impl Reader {
         &self,
         ids: &[TransferId],
     ) -> Result<(Vec<LookupResult>, Option<String>), ReadError> {
-        let (results, awaited_nodes) = self.survey_ids(ids, LookupLimits::default()).await?;
-        let names = Vec::from_iter(awaited_nodes.into_iter().map(|node| self.get_node_name(node)));
+        let mut findings = Findings::new(ids.len());
+        self.survey_ids(ids, LookupLimits::default(), &mut findings).await?;
+        let names = Vec::from_iter(findings.awaited_nodes.into_iter().map(|node| self.get_node_name(node)));
         let describe_nodes =
             || format!("these nodes may hold the outcome, and gave no answer about it: {}", names.join(", "));
-        Ok((results, (!names.is_empty()).then(describe_nodes)))
+        Ok((findings.results, (!names.is_empty()).then(describe_nodes)))
     }
 
-    /// The ids of a failed query are `Unconfirmed`. Fails only if that leaves no other result.
+    /// For a caller that asks again. After a failed query the open ids are `Unconfirmed`. Fails only if all are.
     pub(crate) async fn lookup_ids_within(
         &self,
         ids: &[TransferId],
         limits: LookupLimits,
     ) -> Result<Vec<LookupResult>, ReadError> {
-        Ok(self.survey_ids(ids, limits).await?.0)
+        let mut findings = Findings::new(ids.len());
+        let result = self.survey_ids(ids, limits, &mut findings).await;
+        self.check_log_unchanged()?;
+        if findings.results.iter().all(|it| matches!(it, LookupResult::Unconfirmed)) {
+            result?;
+        }
+        Ok(findings.results)
     }
 
-    /// Also returns the nodes that may hold an `Unconfirmed` id.
+    /// Fails if any query does. `findings` then has the results of the others.
     async fn survey_ids(
         &self,
         ids: &[TransferId],
         limits: LookupLimits,
-    ) -> Result<(Vec<LookupResult>, BTreeSet<NodeIndex>), ReadError> {
+        Findings { results, awaited_nodes }: &mut Findings,
+    ) -> Result<(), ReadError> {
         self.limit_timeout(limits).ensure_fresh().await?;
-        let mut awaited_nodes = BTreeSet::new();
-        let mut results = vec![LookupResult::Unconfirmed; ids.len()];
         let mut members: Vec<Member> = ids.iter().copied().zip(0..).collect();
         members.sort_unstable();
         if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
-            members = self.find_receipts(members, &mut results, limits).await?;
+            self.find_receipts(&members, results, limits).await?;
+            members.retain(|(_, index)| !matches!(results[*index], LookupResult::Found(_)));
         }
         let (mut queries, mut error) = (Vec::from_iter(split_members(&members)), None);
         while !queries.is_empty() {
@@ -136,9 +158,7 @@ impl Reader {
             }
         }
         self.check_log_unchanged()?;
-        error
-            .filter(|_| results.iter().all(|it| matches!(it, LookupResult::Unconfirmed)))
-            .map_or(Ok((results, awaited_nodes)), Err)
+        error.map_or(Ok(()), Err)
     }
 
     /// Returns a reader for the next step of a lookup.
@@ -159,28 +179,24 @@ impl Reader {
     }
 
     /// Asks one node about each of the sorted `members`, and sets the `results` of those that it has receipts for.
-    /// Returns the others, sorted, except those whose query failed: asking more nodes would add to an overload.
-    /// Fails if every query did.
+    /// Ends at the first failed query, because further ones would add to an overload.
     async fn find_receipts(
         &self,
-        members: Vec<Member>,
+        members: &[Member],
         results: &mut [LookupResult],
         limits: LookupLimits,
-    ) -> Result<Vec<Member>, ReadError> {
-        let partitions = self.partition_members(members);
-        let mut queries = Vec::new();
+    ) -> Result<(), ReadError> {
+        let (partitions, mut replies) = (self.partition_members(members), SelectAll::new());
         for (node, members) in &partitions {
+            let mut queries = Vec::new();
             for members in split_members(members) {
                 queries.push(async move {
-                    (members, self.limit_timeout(limits).query_receipts(*node, members).await)
+                    self.limit_timeout(limits).query_receipts(*node, members).await.map(|it| (members, it))
                 });
             }
+            replies.push(stream::iter(queries).buffer_unordered(MAX_QUERIES_PER_NODE));
         }
-        let mut replies = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERIES);
-        let (mut answered, mut error) = (Vec::new(), None);
-        while let Some((members, receipts)) = replies.next().await {
-            let Ok(receipts) = receipts.map_err(|cause| error = Some(cause)) else { continue };
-            answered.extend_from_slice(members);
+        while let Some((members, receipts)) = replies.try_next().await? {
             for (id, receipt) in iter_outcomes(receipts) {
                 let matches = &members[members.partition_point(|(member_id, _)| *member_id < id)..];
                 for (_, index) in matches.iter().take_while(|(member_id, _)| *member_id == id) {
@@ -188,21 +204,15 @@ impl Reader {
                 }
             }
         }
-        self.check_log_unchanged()?;
-        if let Some(error) = error.filter(|_| answered.is_empty()) {
-            return Err(error);
-        }
-        answered.retain(|(_, index)| !matches!(results[*index], LookupResult::Found(_)));
-        answered.sort_unstable();
-        Ok(answered)
+        Ok(())
     }
 
     /// Returns `members` by the verifier or observer to ask first.
-    fn partition_members(&self, members: Vec<Member>) -> BTreeMap<NodeIndex, Vec<Member>> {
+    fn partition_members(&self, members: &[Member]) -> BTreeMap<NodeIndex, Vec<Member>> {
         let committee = self.get_committee();
         let nodes: Vec<_> = committee.get_verifiers().chain(committee.get_observers()).collect();
         let mut partitions = BTreeMap::<_, Vec<_>>::new();
-        for member in members {
+        for &member in members {
             let node = nodes[(get_period(&member) % nodes.len() as u64) as usize];
             partitions.entry(node).or_default().push(member);
         }

@@ -14,6 +14,7 @@ mod linked_groups;
 mod reads;
 mod restored_log;
 mod retries;
+mod shed_queries;
 mod silent_nodes;
 mod split_requests;
 mod stalled_log;
