@@ -45,6 +45,11 @@ class FaultyCluster(LocalCluster):
         (self.working_directory / "accounts.csv").write_text("\n".join(["id,currency,balance,kind", *rows]))
         return self.start_nodes(f"--stakes={','.join(map(str, stakes))}", "--accounts-file=accounts.csv", *options)
 
+    def start_rotating_cluster(self, *options, stakes=STAKES):
+        """Every term lasts 2 s, so that a faulty sequencer soon gets a turn."""
+        self.start_cluster(*options, stakes=stakes).apply_tuning(term="2s")
+        return self
+
     def list_running_nodes(self):
         return [name for name, node in self.get_nodes().items() if node["pid"]]
 

@@ -48,6 +48,7 @@ class ShiftedCluster(LocalCluster):
 
     def create_stopped_nodes(self) -> None:
         self.start_nodes("--sequencers=2", "--verifiers=4", "--observers=0", "--accounts=100")
+        self.apply_tuning(term="2s")
         self.run_command("cluster", "down")
 
     def stop_servers(self, names):

@@ -29,7 +29,7 @@ def list_cases(scopes, quick_cases):
 
 @pytest.fixture
 def cluster(faulty_cluster):
-    return faulty_cluster.start_cluster("--block-interval=200ms", "--id-window-after=20s")
+    return faulty_cluster.start_rotating_cluster("--block-interval=200ms", "--id-window-after=20s")
 
 
 def wait_for_first_sequencer(cluster):

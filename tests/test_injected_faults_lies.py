@@ -16,7 +16,7 @@ def wait_for_views(cluster, view_count):
 
 
 def test_log_continues_with_three_dead_sequencers_and_lying_verifiers(faulty_cluster):
-    cluster = faulty_cluster.start_cluster()
+    cluster = faulty_cluster.start_rotating_cluster()
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(8)
     active_sequencer = cluster.wait_for_head()["sequencer"]
     last_sequencer = SEQUENCERS[SEQUENCERS.index(active_sequencer) - 1]
@@ -36,7 +36,7 @@ def test_log_continues_with_three_dead_sequencers_and_lying_verifiers(faulty_clu
 
 
 def test_censoring_sequencer_delays_transfer_by_one_term(faulty_cluster):
-    cluster = faulty_cluster.start_cluster()
+    cluster = faulty_cluster.start_rotating_cluster()
     cluster.set_faults(SEQUENCERS[:1], censored_signer=GATEWAY_SIGNER)
     # Other signers keep the censor's term alive.
     stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(8)
@@ -50,7 +50,7 @@ def test_censoring_sequencer_delays_transfer_by_one_term(faulty_cluster):
 
 @pytest.mark.parametrize("lie", ["balance", "result", "absence"])
 def test_gateway_answers_truthfully_despite_lying_nodes(faulty_cluster, lie):
-    cluster = faulty_cluster.start_cluster()
+    cluster = faulty_cluster.start_rotating_cluster()
     liars = SEQUENCERS + LYING_VERIFIERS
     cluster.set_faults(liars, client_lie=lie)
 

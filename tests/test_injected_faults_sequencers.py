@@ -12,7 +12,7 @@ HONEST_SEQUENCERS = [name for name in SEQUENCERS if name != LIAR]
 
 
 def start_cluster(cluster):
-    return cluster.start_cluster(stakes=[1] * 4)
+    return cluster.start_rotating_cluster(stakes=[1] * 4)
 
 
 def read_metrics_text(cluster, name):

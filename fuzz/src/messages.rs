@@ -220,7 +220,10 @@ fn create_consensus_messages() -> Vec<Message> {
         Message::HandshakeReply(
             HandshakeReply::sign(genesis.get_first_committee(), key, NONCE, certificates).into(),
         ),
-        Message::Heartbeat { view: 3, certified_height: 4 },
+        Message::Heartbeat { view: 3, certified_height: 4, score: Default::default() },
+        Message::RotationRequest { view: 1, is_leader_slow: true },
+        Message::Idle { view: 1, height: 1 },
+        Message::ProbeReply { sent_us: 0 },
         Message::Certificate(CLUSTER.certify_header(LOG.1.get_tip())),
         Message::FinalBlocks { blocks: vec![block.clone()], proof: prove_finality(0).into() },
         Message::BlocksUnavailable { from_height: 1, final_height: 4 },

@@ -22,9 +22,12 @@ pub struct CoreConfig {
     /// reads lag by up to this long; receipts do not. See `journal/handover.md`.
     pub verifier_finality_spacing_us: u64,
 
-    /// The length of a term, from the entry into its view. It lasts at least until a block is final.
+    /// The length of a term in which a verifier asks for a rotation, from the entry into its view. It lasts at least until
+    /// a block is final.
     pub term_us: u64,
-    /// How long after `term_us` a verifier times out if the sequencer has not ended its term.
+    /// The length of any other term. Across sites, a handover then delays under 0.5% of the payments.
+    pub long_term_us: u64,
+    /// How long after the end of a term a verifier times out if the sequencer has not ended its term.
     pub term_grace_us: u64,
     /// A verifier's timeout ends the term early, so that a restarted verifier passes its fence, but not
     /// before the term is this old.
@@ -48,6 +51,9 @@ pub struct CoreConfig {
     /// A verifier times out of the view of a sequencer that has sent nothing for this long. It complains earlier:
     /// after three heartbeat intervals, or twice the longest recent pause of a typical sequencer.
     pub silence_timeout_us: u64,
+    /// After a proposal, a verifier complains about a silence of this length, or of the latency of finality. A leader
+    /// that proposes nothing for a third of it sends `Message::Idle`.
+    pub busy_silence_timeout_us: u64,
     /// The period of retransmission for everything that the network may have dropped.
     pub resend_interval_us: u64,
     /// After a sequencer failure, how long the next one waits for reports beyond a quorum.
@@ -85,6 +91,7 @@ impl Default for CoreConfig {
             max_block_operations: MAX_BLOCK_ENTRIES,
             verifier_finality_spacing_us: 15_000,
             term_us: 2_000_000,
+            long_term_us: 20_000_000,
             term_grace_us: 500_000,
             min_term_us: 200_000,
             early_rotation_interval_us: 20_000_000,
@@ -97,6 +104,7 @@ impl Default for CoreConfig {
             max_progress_timeout_us: 2_000_000,
             heartbeat_interval_us: 50_000,
             silence_timeout_us: 450_000,
+            busy_silence_timeout_us: 45_000,
             resend_interval_us: 100_000,
             report_wait_us: 20_000,
             carry_over_timeout_us: 200_000,
@@ -127,6 +135,7 @@ impl CoreConfig {
             min_block_spacing_us: scale(defaults.min_block_spacing_us, 250).min(MAX_SCALED_SPACING_US),
             heartbeat_interval_us: scale(defaults.heartbeat_interval_us, 333)
                 .min(2 * defaults.heartbeat_interval_us),
+            busy_silence_timeout_us: scale(defaults.busy_silence_timeout_us, 750),
             min_overdue_timeout_us: scale(defaults.min_overdue_timeout_us, 1_000),
             resend_interval_us: scale(defaults.resend_interval_us, 1_000),
             progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
@@ -146,10 +155,11 @@ impl CoreConfig {
         }
     }
 
-    fn list_scaled_timers(&mut self) -> [&mut u64; 5] {
+    fn list_scaled_timers(&mut self) -> [&mut u64; 6] {
         [
             &mut self.min_block_spacing_us,
             &mut self.heartbeat_interval_us,
+            &mut self.busy_silence_timeout_us,
             &mut self.min_overdue_timeout_us,
             &mut self.resend_interval_us,
             &mut self.progress_timeout_us,

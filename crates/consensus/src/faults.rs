@@ -10,6 +10,8 @@ use crate::{Action, Message, Recipients};
 pub struct FaultConfig {
     pub disabled_rule: Option<Rule>,
     pub crash_point: Option<CrashPoint>,
+    /// The sequencer states that it never stalls, and so never yields.
+    pub hides_stalls: bool,
 }
 
 /// Crashes the sequencer that first builds a block at `height`. Every sequencer can have the same crash

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificates, Complaint, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal,
+    Certificates, Complaint, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal, Score,
     SkipCertificate, Timeout, TimeoutSet, TipReport,
 };
 
@@ -78,6 +78,7 @@ pub enum Message {
     Heartbeat {
         view: u64,
         certified_height: u64,
+        score: Score,
     },
     CertificatesRequest,
     /// The answer to a request or to a stale message.
@@ -154,6 +155,26 @@ pub enum Message {
     Announcement(Announcement),
     /// A verifier has received a large `Overdue` from the recipient, which paces its reports by this.
     OverdueAcknowledgement,
+
+    /// A sequencer measures its own stalls.
+    Probe {
+        sent_us: u64,
+    },
+    ProbeReply {
+        sent_us: u64,
+    },
+    /// A sequencer's score has changed since its last heartbeat.
+    Score(Score),
+    /// A verifier asks that the term of `view` end after `CoreConfig::term_us`.
+    RotationRequest {
+        view: u64,
+        is_leader_slow: bool,
+    },
+    /// The sequencer of `view` has proposed nothing after `height`, and may now be silent until its next heartbeat.
+    Idle {
+        view: u64,
+        height: u64,
+    },
 }
 
 /// Describes a reply with blocks.

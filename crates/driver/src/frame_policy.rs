@@ -91,6 +91,8 @@ impl FrameSummary {
                     | MessageKind::Complaint
                     | MessageKind::Abstention
                     | MessageKind::OverdueAcknowledgement
+                    | MessageKind::ProbeReply
+                    | MessageKind::RotationRequest
                     | MessageKind::Ping,
                 ),
                 _,

@@ -21,8 +21,9 @@ struct Arguments {
     sites: u16,
     #[arg(long, default_value_t = 70)]
     seconds: u64,
-    #[arg(long, default_value_t = 2_000)]
-    term_ms: u64,
+    /// The length of every term
+    #[arg(long)]
+    term_ms: Option<u64>,
     #[arg(long)]
     block_interval_ms: Option<u32>,
     #[arg(long, default_value_t = 0)]
@@ -38,7 +39,8 @@ fn list_faults(verifier_count: u64) -> Vec<SequencerFault> {
         ..Uplink::default()
     };
     let lossy = Uplink { loss_probability: 0.05, ..Uplink::default() };
-    let mut faults = vec![SequencerFault::None, SequencerFault::Kill, SequencerFault::Pause];
+    let mut faults =
+        vec![SequencerFault::None, SequencerFault::Kill, SequencerFault::Pause, SequencerFault::Stalls];
     faults.extend([100, 300].map(|max_pause_ms| SequencerFault::Hiccups { max_pause_ms }));
     faults.extend(delayed.into_iter().chain([throttled, lossy]).map(SequencerFault::Link));
     faults.extend(Behavior::OF_SEQUENCERS.iter().copied().map(SequencerFault::OneLiar));
@@ -55,7 +57,9 @@ fn create_setup(arguments: &Arguments) -> Setup {
         block_interval_ms: arguments.block_interval_ms,
         ..Setup::new(arguments.seed, &vec![1; arguments.verifiers], 4)
     };
-    setup.core.term_us = arguments.term_ms * MILLISECOND;
+    if let Some(term_ms) = arguments.term_ms {
+        (setup.core.term_us, setup.core.long_term_us) = (term_ms * MILLISECOND, term_ms * MILLISECOND);
+    }
     setup
 }
 

@@ -26,7 +26,7 @@ mod usage;
 mod workload;
 mod world;
 
-pub use adversaries::{Behavior, DataReply, DelayCatchUp, Parameter, Strategy};
+pub use adversaries::{Behavior, DataReply, DelayCatchUp, Parameter, ScoreLie, Strategy};
 pub use attack::{Attack, AttackOutcome, Goal, search_attacks};
 pub use checks::{Violation, ViolationKind};
 pub use costs::{CostModel, UnitCosts};
@@ -34,7 +34,7 @@ pub use faults::{DiskLoss, Nondeterminism};
 pub use network::{LinkFaults, Uplink};
 pub use overload::{MAX_NORMAL_P99_US, OverloadOutcome, create_overload_setup, run_overload};
 pub use random_run::{RunOptions, RunSummary, run_seed, times_liars};
-pub use sequencer_faults::{FaultOutcome, SequencerFault, run_sequencer_fault};
+pub use sequencer_faults::{FaultOutcome, SequencerFault, run_sequencer_fault, stall_nodes};
 pub use setup::Setup;
 pub use simulation::Simulation;
 pub use submitters::{Payment, Traffic};

@@ -19,8 +19,8 @@ use self::epochs::add_spare_nodes;
 use crate::process::CRASH_MODES;
 use crate::world::Event;
 use crate::{
-    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, Setup, Simulation, Strategy, Usage,
-    Violation, ViolationKind,
+    Behavior, DiskLoss, LinkFaults, MILLISECOND, Nondeterminism, SECOND, ScoreLie, Setup, Simulation,
+    Strategy, Usage, Violation, ViolationKind,
 };
 
 /// The promised time from the end of the faults to a new final block, and from then on for each payment.
@@ -125,6 +125,9 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     setup.sends_early_ids = true;
     setup.core.term_us = choose(rng, &[200, 400, 800, 2_000]) * MILLISECOND;
     setup.core.max_unlocked_blocks = choose(rng, &[Some(1), None, None, Some(4)]);
+    if setup.core.term_us < 2_000 * MILLISECOND {
+        setup.core.long_term_us = setup.core.term_us;
+    }
     setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
     let eager = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
     let scaled =
@@ -146,6 +149,8 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
         (setup.submitter_count, setup.core.max_block_operations) = (setup.submitter_count.max(1), 200);
     }
     choose_adversaries(&mut setup, rng);
+    // It draws nothing from `rng`, so that recorded scenario seeds keep their faults.
+    setup.score_lie = ScoreLie::ALL.get((seed % 5) as usize).copied();
     setup
 }
 

@@ -4,6 +4,7 @@ use attestlog_consensus::ComplaintReason;
 use attestlog_storage::CrashMode;
 use attestlog_types::NodeIndex;
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use crate::{Behavior, MILLISECOND, SECOND, Setup, Simulation, Uplink, Violation};
 
@@ -24,6 +25,9 @@ pub enum SequencerFault {
     Hiccups {
         max_pause_ms: u64,
     },
+    /// Two sequencers pause for 2 to 30 ms after every 2 to 20 ms, like virtual machines on busy hosts. Every 4 s they are
+    /// drawn again.
+    Stalls,
     /// Of the next leader.
     Link(Uplink),
     OneLiar(Behavior),
@@ -42,6 +46,29 @@ pub struct FaultOutcome {
     pub skip_reason: Option<ComplaintReason>,
     pub skips_honest_sequencer: bool,
     pub view_count: u64,
+}
+
+/// Pauses each of `nodes` for 2 to 30 ms after every 2 to 20 ms.
+pub fn stall_nodes(
+    simulation: &mut Simulation,
+    nodes: &[NodeIndex],
+    duration_us: u64,
+) -> Result<(), Violation> {
+    let end_us = simulation.get_now_us() + duration_us;
+    let mut next_pauses_us = vec![0; nodes.len()];
+    while simulation.get_now_us() < end_us {
+        let now_us = simulation.get_now_us();
+        for (node, next_us) in
+            nodes.iter().zip(&mut next_pauses_us).filter(|(_, next_us)| **next_us <= now_us)
+        {
+            let pause_us = simulation.world.rng.random_range(2 * MILLISECOND..30 * MILLISECOND);
+            *next_us =
+                now_us + pause_us + simulation.world.rng.random_range(2 * MILLISECOND..20 * MILLISECOND);
+            simulation.pause_node(*node, pause_us);
+        }
+        simulation.run_for(MILLISECOND)?;
+    }
+    Ok(())
 }
 
 /// `setup` has equal stakes, four sequencers and at least one submitter. `duration_us` exceeds `DETECTION_US`.
@@ -90,6 +117,12 @@ pub fn run_sequencer_fault(
                 rng.random_range(1..=max_pause_ms),
             );
             simulation.pause_node(node, pause_ms * MILLISECOND);
+        }
+        if let SequencerFault::Stalls = fault {
+            let victims =
+                genesis.get_first_committee().get_sequencers().choose_multiple(&mut simulation.world.rng, 2);
+            stall_nodes(&mut simulation, &victims, 4 * SECOND)?;
+            continue;
         }
         simulation.run_for(SECOND / genesis.nodes.len() as u64)?;
     }

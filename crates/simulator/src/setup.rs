@@ -13,7 +13,7 @@ use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{GenesisNode, NodeIndex, Role};
 
-use crate::{Behavior, CostModel, MILLISECOND, Strategy, Traffic, Usage};
+use crate::{Behavior, CostModel, MILLISECOND, ScoreLie, Strategy, Traffic, Usage};
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -42,6 +42,8 @@ pub struct Setup {
     /// What the nodes with `Behavior::Coalition` do, from `strategy_start_us` on.
     pub strategy: Strategy,
     pub strategy_start_us: u64,
+    /// Applies to every node of `adversaries`.
+    pub score_lie: Option<ScoreLie>,
     /// Applies to each honest process.
     pub max_usage: Usage,
     /// Nodes that run as two processes with one key.
@@ -101,6 +103,7 @@ impl Setup {
             adversaries: BTreeMap::new(),
             strategy: Strategy::default(),
             strategy_start_us: 0,
+            score_lie: None,
             max_usage: Usage::UNLIMITED,
             twins: BTreeSet::new(),
             max_network_delay_us: 2 * MILLISECOND,

@@ -38,7 +38,7 @@ def find_faults():
     def create_early_request():
         return create_transfers(1, offset_seconds=0 if IS_CONTROL else OFFSET_SECONDS)
 
-    with start_cluster("--block-interval=200ms") as cluster:
+    with start_cluster("--block-interval=200ms", node_settings='tuning.term = "2s"\n') as cluster:
         origin, *others = cluster.sequencers
         pause_until_skipped(cluster, origin)
         with send_payments(cluster, 0.02, create_request=create_early_request) as payments:

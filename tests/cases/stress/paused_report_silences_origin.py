@@ -23,7 +23,7 @@ def wait_for_leader(cluster, name):
 
 
 def find_faults():
-    with start_cluster("--accounts=1000", verifier_count=16) as cluster:
+    with start_cluster("--accounts=1000", verifier_count=16, node_settings='tuning.term = "2s"\n') as cluster:
         paused_names = cluster.verifiers[:9]
         origin, *others = cluster.sequencers
         cluster.drop_packets("gateway", others)

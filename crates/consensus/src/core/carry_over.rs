@@ -269,7 +269,7 @@ pub(super) fn has_previous_term_completed(
     view: u64,
     base: BlockId,
 ) -> bool {
-    let previous_view = protocol.find_previous_led_view(view);
+    let previous_view = protocol.find_previous_led_view(context, view);
     protocol.is_ending_on_schedule(context, previous_view)
         && protocol.has_sequencer_ended(context, previous_view)
         && !protocol.proposals.iter_all().any(|it| it.view >= previous_view && it.height > base.height)

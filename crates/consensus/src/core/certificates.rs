@@ -184,7 +184,10 @@ impl Core {
             if lock.block.height > self.protocol.get_certified_height() {
                 self.protocol.certificates.highest.finality = Some(certificate.clone());
                 self.protocol.record_finality_progress(&self.context, lock.view);
-                self.overdue.record_finality(lock.block.height, self.context.clock.get_now_us());
+                let now_us = self.context.clock.get_now_us();
+                if let Some(latency_us) = self.overdue.record_finality(lock.block.height, now_us) {
+                    self.yielding.record_finality_latency(latency_us, now_us);
+                }
             }
         }
     }

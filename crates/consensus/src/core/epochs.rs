@@ -6,7 +6,7 @@ use attestlog_types::epoch::EpochProof;
 use attestlog_types::record::Record;
 use attestlog_types::{Membership, NodeIndex};
 
-use super::{Core, LeaderMonitor, ProtocolState, view};
+use super::{Core, LeaderMonitor, ProtocolState, YieldState, view};
 use crate::Recipients;
 use crate::handover::get_view_block;
 use crate::proposal_store::ProposalStore;
@@ -91,6 +91,7 @@ impl Core {
             LeaderMonitor::new(&self.context.config, self.context.committee.get_sequencers().len());
         self.monitor.start_view(&self.context, &self.protocol);
         self.sequencer.discard_term();
+        self.yielding = YieldState::new(&self.context.committee, self.context.node);
         self.votes.reset_view(self.protocol.rules.get_view());
         self.site_verifiers.remove_former_verifiers(&self.context.committee);
         if self.protocol.get_view_sequencer(&self.context) == self.context.node {

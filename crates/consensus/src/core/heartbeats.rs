@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use attestlog_types::{NodeIndex, Role};
 
 use super::{Context, Core, OverdueState, ProtocolState};
-use crate::{Message, Recipients};
+use crate::{Message, Recipients, Score};
 
 /// About this many verifiers answer each heartbeat of a lagging sequencer.
 const CERTIFICATE_SENDER_COUNT: u128 = 4;
@@ -41,11 +41,13 @@ impl Heartbeats {
         context: &mut Context,
         protocol: &ProtocolState,
         overdue: &OverdueState,
+        score: Score,
     ) {
         if context.clock.poll_periodic(&mut self.send_us, context.config.heartbeat_interval_us) {
             let heartbeat = Message::Heartbeat {
                 view: protocol.rules.get_view(),
                 certified_height: protocol.get_certified_height(),
+                score,
             };
             context.outbox.send(Recipients::All, heartbeat);
             // A heartbeat shows no missed lock, and the own term is too short to fetch and execute a hidden chain.

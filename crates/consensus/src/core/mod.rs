@@ -32,6 +32,7 @@ mod timeouts;
 mod verifier;
 mod view;
 mod votes;
+mod yielding;
 
 use std::sync::Arc;
 
@@ -59,6 +60,7 @@ use term::SequencerState;
 use timeouts::TimeoutCollector;
 use verifier::VerifierState;
 use votes::VoteCollector;
+use yielding::YieldState;
 
 pub struct Core {
     context: Context,
@@ -76,6 +78,7 @@ pub struct Core {
     monitor: LeaderMonitor,
 
     sequencer: SequencerState,
+    yielding: YieldState,
     votes: VoteCollector,
     site_verifiers: SiteVerifiers,
     timeouts: TimeoutCollector,
@@ -111,6 +114,7 @@ impl Core {
             verifier: VerifierState::new(SafetyWriter::new(None), Vec::new()),
             monitor: LeaderMonitor::new(&context.config, context.committee.get_sequencers().len()),
             sequencer: SequencerState::new(&context.config),
+            yielding: YieldState::new(&context.committee, context.node),
             votes: VoteCollector::new(&context.committee),
             site_verifiers: SiteVerifiers::default(),
             timeouts: TimeoutCollector::default(),
@@ -219,8 +223,19 @@ impl Core {
             }
             Message::Handover(handover) => self.accept_handover(from, handover),
             Message::TipsRequest { view } => self.verifier.handle_tips_request(context, protocol, from, view),
-            Message::Heartbeat { view, certified_height } => {
+            Message::Heartbeat { view, certified_height, score } => {
+                self.yielding.record_score(context, protocol, from, score);
                 self.handle_heartbeat(from, view, certified_height)
+            }
+            Message::Score(score) => self.yielding.record_score(context, protocol, from, score),
+            Message::Probe { sent_us } => {
+                context.outbox.send(Recipients::Node(from), Message::ProbeReply { sent_us })
+            }
+            Message::ProbeReply { sent_us } => {
+                self.yielding.probe.record_reply(from, sent_us, context.clock.get_now_us())
+            }
+            Message::Idle { view, height } => {
+                self.monitor.record_idle_leader(context, protocol, from, view, height)
             }
             Message::CertificatesRequest => protocol.send_certificates(context, Recipients::Node(from)),
             Message::Certificates(certificates) => self.accept_certificates(from, *certificates),
@@ -285,6 +300,12 @@ impl Core {
                 protocol.handle_complaint(context, from, complaint)
             }
             Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
+            Message::RotationRequest { view, is_leader_slow } if is_to_sequencer => {
+                if is_leader_slow {
+                    self.yielding.record_slow_statement(context, from, view);
+                }
+                self.sequencer.record_rotation_request(protocol, view);
+            }
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),
             Message::Abstention { view } if is_to_sequencer => self.timeouts.record_abstention(from, view),
@@ -295,6 +316,7 @@ impl Core {
             | Message::Timeout(_)
             | Message::Tips { .. }
             | Message::Abstention { .. }
+            | Message::RotationRequest { .. }
             | Message::Dissent(_)
             | Message::OverdueAcknowledgement
             | Message::Complaint(_) => {}
@@ -314,11 +336,13 @@ impl Core {
         if self.context.role == Role::Sequencer {
             self.admit_unproven_timeouts();
             self.divergence.advance_investigation(&mut self.context, &mut self.protocol, &self.equivocation);
+            self.advance_yielding();
             self.advance_term();
         }
         // Verifiers would time out of the first view of a joining sequencer that they had not heard.
         if self.context.membership.own.role == Role::Sequencer {
-            self.heartbeats.send_heartbeat(&mut self.context, &self.protocol, &self.overdue);
+            let score = self.yielding.get_own_score();
+            self.heartbeats.send_heartbeat(&mut self.context, &self.protocol, &self.overdue, score);
             self.overdue.search_overdue_envelope(&mut self.context, &mut self.protocol, &mut self.divergence);
         }
         self.finalize_blocks();

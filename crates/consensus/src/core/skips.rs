@@ -70,20 +70,42 @@ impl ProtocolState {
         }
     }
 
-    /// Returns the last view before `view` that was not skipped before it had a lock.
-    pub fn find_previous_led_view(&self, view: u64) -> u64 {
-        let is_led = |view: &u64| *view <= self.rules.get_lock().view || !self.skips.contains(*view);
+    /// Returns the last view before `view` that was not passed over before it had a lock.
+    pub fn find_previous_led_view(&self, context: &Context, view: u64) -> u64 {
+        let is_led =
+            |view: &u64| *view <= self.rules.get_lock().view || !self.is_view_passed_over(context, *view);
         (0..view).rev().find(is_led).unwrap_or(0)
+    }
+
+    /// A silent leader is an ordinary failover, after which it keeps its turns.
+    pub fn iter_skipped_sequencers(
+        &self,
+        context: &Context,
+    ) -> impl Iterator<Item = (NodeIndex, ComplaintReason)> {
+        let first_view = self.rules.get_view().saturating_sub(context.get_cycle_length() - 1);
+        let certificates = self
+            .skips
+            .certificates
+            .range(first_view..)
+            .filter(|(_, certificate)| certificate.reason != ComplaintReason::Silent);
+        certificates
+            .map(|(view, certificate)| (context.committee.get_view_sequencer(*view), certificate.reason))
+    }
+
+    /// A verifier whose own machine stalls finds the leader silent too. Over a long term, such complaints would add up to a quorum.
+    pub fn discard_silence_complaints(&mut self, context: &Context) {
+        let Some(tally) = self.skips.tallies.get_mut(&self.rules.get_view()) else { return };
+        for (verifier, complaint) in std::mem::take(tally).iter_signatures() {
+            if complaint.reason != ComplaintReason::Silent {
+                tally.add_signature(&context.committee, verifier, complaint);
+            }
+        }
     }
 }
 
 impl Core {
     /// Returns the sequencers whose last or next turn is skipped on the complaints of a quorum.
     pub fn list_skipped_sequencers(&self) -> BTreeMap<NodeIndex, ComplaintReason> {
-        let first_view = self.protocol.rules.get_view().saturating_sub(self.context.get_cycle_length() - 1);
-        let certificates = self.protocol.skips.certificates.range(first_view..);
-        certificates
-            .map(|(view, certificate)| (self.context.committee.get_view_sequencer(*view), certificate.reason))
-            .collect()
+        self.protocol.iter_skipped_sequencers(&self.context).collect()
     }
 }

@@ -56,7 +56,7 @@ impl Core {
                 && !protocol.rules.is_fenced(),
             builder: builders.next(),
             successor: builders.next(),
-            is_yielding: false,
+            is_yielding: protocol.is_yielding(context.node),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
             amnesiac,
             final_height,

@@ -1,6 +1,6 @@
 //! View entry, the progress timers, heartbeats and retransmission.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::{Certificate, Hash, NodeIndex, Role};
 
@@ -26,6 +26,8 @@ pub(super) struct ViewState {
     ending_views: BTreeMap<NodeIndex, u64>,
     /// By sequencer, the highest view that it ended or declined. This can arrive before the view opens.
     ended_views: BTreeMap<NodeIndex, u64>,
+    /// The sequencers whose latest score says that they yield.
+    yielding_sequencers: BTreeSet<NodeIndex>,
     /// The rank of the lock in the latest `Message::EndTerm`, which is addressed to every node.
     pub announced_lock_rank: Rank,
     resend_us: u64,
@@ -42,6 +44,7 @@ impl ViewState {
             failed_view_count: 0,
             ending_views: BTreeMap::new(),
             ended_views: BTreeMap::new(),
+            yielding_sequencers: BTreeSet::new(),
             announced_lock_rank: Rank::default(),
             resend_us: now_us,
         }
@@ -61,6 +64,7 @@ impl ProtocolState {
             self.view.progress_us = context.clock.get_now_us();
             self.view.failed_view_count = 0;
             self.view.has_finality = true;
+            self.discard_silence_complaints(context);
         }
     }
 
@@ -109,9 +113,34 @@ impl ProtocolState {
         self.view.ended_views.get(&context.committee.get_view_sequencer(view)) == Some(&view)
     }
 
+    pub fn set_yielding(&mut self, sequencer: NodeIndex, is_yielding: bool) {
+        match is_yielding {
+            true => self.view.yielding_sequencers.insert(sequencer),
+            false => self.view.yielding_sequencers.remove(&sequencer),
+        };
+    }
+
+    pub fn is_yielding(&self, sequencer: NodeIndex) -> bool {
+        self.view.yielding_sequencers.contains(&sequencer)
+    }
+
+    /// Whether the sequencer of `view` has declined it in advance. A term that has begun ends in the usual way.
+    pub fn is_view_declined(&self, context: &Context, view: u64) -> bool {
+        self.is_yielding(context.committee.get_view_sequencer(view))
+            && self.count_failed_cycles(context) == 0
+            && self.rules.get_lock().view < view
+            && self.proposals.iter_view(view, 0).next().is_none()
+    }
+
+    /// Whether `view` ends as soon as it begins, although its sequencer may be live.
+    pub fn is_view_passed_over(&self, context: &Context, view: u64) -> bool {
+        self.skips.contains(view) || self.is_view_declined(context, view)
+    }
+
     /// Whether the sequencer of `view` can be expected to lead it.
     pub fn is_view_usable(&self, context: &Context, view: u64) -> bool {
-        context.is_sequencer_live(context.committee.get_view_sequencer(view)) && !self.skips.contains(view)
+        context.is_sequencer_live(context.committee.get_view_sequencer(view))
+            && !self.is_view_passed_over(context, view)
     }
 }
 
@@ -133,6 +162,8 @@ impl Core {
             &self.divergence,
             previous_view,
         );
+        self.yielding
+            .record_ended_view(&self.protocol, self.context.committee.get_view_sequencer(previous_view));
         let has_failed = !std::mem::take(&mut self.protocol.view.has_finality);
         self.protocol.view.failed_view_count =
             if has_failed { self.protocol.view.failed_view_count + 1 } else { 0 };

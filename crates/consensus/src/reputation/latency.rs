@@ -12,6 +12,8 @@ use crate::block_tree::{BlockId, MAX_ATTESTED_DEPTH};
 
 const MIN_EXCESS_US: u64 = 15_000;
 const MIN_TERM_SAMPLES: usize = 4;
+/// A long term is judged by the blocks of this long.
+const WINDOW_US: u64 = 2_000_000;
 const MAX_TERM_SAMPLES: usize = 4096;
 /// One hiccup delays several pipelined blocks, so slow blocks count only if they follow each other for this long.
 const MIN_STREAK_US: u64 = 100_000;
@@ -57,7 +59,8 @@ impl LockLatency {
 #[derive(Debug, Default)]
 pub(crate) struct LatencyMonitor {
     unlocked_blocks: VecDeque<UnlockedBlock>,
-    samples: Vec<LockLatency>,
+    /// Each with the time of its lock.
+    samples: VecDeque<(u64, LockLatency)>,
     has_lock: bool,
     /// The times of the first and the last of the latest consecutive slow samples.
     slow_streak_us: Option<(u64, u64)>,
@@ -123,9 +126,10 @@ impl LatencyMonitor {
             let is_slow = self.typical_wait_us.is_some_and(|typical_us| latency.is_slow(typical_us));
             let first_us = self.slow_streak_us.map_or(now_us, |(first_us, _)| first_us);
             self.slow_streak_us = is_slow.then_some((first_us, now_us));
-            self.samples
-                .extend((!block.is_initial && self.samples.len() < MAX_TERM_SAMPLES).then_some(latency));
+            self.samples.extend((!block.is_initial).then_some((now_us, latency)));
         }
+        let expired_count = self.samples.partition_point(|(time_us, _)| time_us + WINDOW_US < now_us);
+        self.samples.drain(..expired_count.max(self.samples.len().saturating_sub(MAX_TERM_SAMPLES)));
         self.unlocked_blocks.retain(|block| block.id.height > height);
     }
 
@@ -172,8 +176,8 @@ impl LatencyMonitor {
     pub fn evaluate_term(&mut self, leader: NodeIndex) -> Option<bool> {
         let samples = Some(&self.samples).filter(|samples| samples.len() >= MIN_TERM_SAMPLES)?;
         let latency = LockLatency {
-            wait_us: find_median(samples.iter().map(|latency| latency.wait_us))?,
-            local_us: find_median(samples.iter().map(|latency| latency.local_us))?,
+            wait_us: find_median(samples.iter().map(|(_, latency)| latency.wait_us))?,
+            local_us: find_median(samples.iter().map(|(_, latency)| latency.local_us))?,
         };
         let is_slow = self.typical_wait_us.is_some_and(|typical_us| latency.is_slow(typical_us));
         self.terms.insert(leader, (latency, is_slow));

@@ -27,13 +27,16 @@ struct Penalty {
 pub(crate) struct Penalties {
     base_penalty_us: u64,
     sequencer_count: usize,
+    warning_window_us: u64,
     penalties: BTreeMap<NodeIndex, Penalty>,
     warning_times_us: BTreeMap<NodeIndex, u64>,
 }
 
 impl Penalties {
-    pub fn new(base_penalty_us: u64, sequencer_count: usize) -> Self {
+    /// Long terms add `extra_cycle_us` to the time between two turns of a sequencer.
+    pub fn new(base_penalty_us: u64, extra_cycle_us: u64, sequencer_count: usize) -> Self {
         Self {
+            warning_window_us: WARNING_PENALTIES * base_penalty_us + extra_cycle_us,
             base_penalty_us,
             sequencer_count,
             penalties: BTreeMap::new(),
@@ -66,8 +69,8 @@ impl Penalties {
     }
 
     fn list_warned_sequencers(&self, now_us: u64) -> Vec<NodeIndex> {
-        let window_us = WARNING_PENALTIES * self.base_penalty_us;
-        let warnings = self.warning_times_us.iter().filter(|(_, time_us)| now_us < **time_us + window_us);
+        let warnings =
+            self.warning_times_us.iter().filter(|(_, time_us)| now_us < **time_us + self.warning_window_us);
         warnings.map(|(sequencer, _)| *sequencer).collect()
     }
 
@@ -131,7 +134,7 @@ mod tests {
 
     #[test]
     fn penalty_doubles_up_to_a_limit_and_is_forgotten() {
-        let (mut penalties, mut now_us) = (Penalties::new(30, 4), 0);
+        let (mut penalties, mut now_us) = (Penalties::new(30, 0, 4), 0);
         for expected_us in [30, 60, 120, 240, 480, 960, 960] {
             penalties.record_offence(0, ComplaintReason::Slow, now_us);
             penalties.record_offence(0, ComplaintReason::Slow, now_us);
@@ -144,7 +147,7 @@ mod tests {
 
     #[test]
     fn trouble_of_most_sequencers_lifts_only_the_ambiguous_penalties() {
-        let mut penalties = Penalties::new(30, 4);
+        let mut penalties = Penalties::new(30, 0, 4);
         penalties.record_offence(0, ComplaintReason::Lying, 0);
         penalties.record_offence(1, ComplaintReason::Slow, 0);
         for (sequencer, expected_reason) in [(2, Some(ComplaintReason::Slow)), (3, None)] {
@@ -156,7 +159,7 @@ mod tests {
 
     #[test]
     fn suspicion_counts_when_repeated_soon() {
-        let mut penalties = Penalties::new(30, 4);
+        let mut penalties = Penalties::new(30, 0, 4);
         for (now_us, is_listed) in [(0, false), (60, false), (119, true)] {
             penalties.record_suspicion(0, ComplaintReason::Overrun, now_us);
             assert_eq!(penalties.find_reason(0, now_us).is_some(), is_listed);

@@ -119,7 +119,8 @@ fn uncertified_blocks_and_false_heights_are_ignored() {
         let message = Message::FinalBlocks { blocks: vec![block.clone()], proof };
         cluster.apply_input(0, Input::Message { from: 1, message });
     }
-    let message = Message::Heartbeat { view: u64::MAX, certified_height: u64::MAX };
+    let message =
+        Message::Heartbeat { view: u64::MAX, certified_height: u64::MAX, score: Default::default() };
     cluster.apply_input(0, Input::Message { from: 4, message });
     cluster.wait_until_healthy(SECOND);
     assert_eq!(cluster.nodes[0].state_syncs, []);

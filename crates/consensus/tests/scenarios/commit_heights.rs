@@ -40,7 +40,7 @@ fn run_checked(cluster: &mut Cluster, duration_us: u64) {
 fn commit_heights_cover_every_final_block_during_faults_and_become_final_after_them() {
     for seed in 0..12 {
         println!("seed {seed}");
-        let config = CoreConfig { term_us: 400 * MS, ..CoreConfig::default() };
+        let config = CoreConfig { term_us: 400 * MS, long_term_us: 400 * MS, ..CoreConfig::default() };
         let mut cluster = Cluster::start_with(TestCluster::new(&[3, 2, 2, 2, 1], 3, 1), config, seed);
         for step in 0..40 {
             if step == 20 && cluster.is_running(1) {

@@ -42,6 +42,10 @@ fn good_path_needs_no_recovery_message_and_two_syncs_for_each_block() {
             | Message::Timeout(_)
             | Message::Handover(_) => {}
             Message::Heartbeat { .. } | Message::Ping { .. } | Message::Pong { .. } => {}
+            Message::Probe { .. }
+            | Message::ProbeReply { .. }
+            | Message::RotationRequest { .. }
+            | Message::Idle { .. } => {}
             _ => recorded_messages.borrow_mut().push(message.clone()),
         }
         true
@@ -189,7 +193,11 @@ fn heartbeat_that_overtakes_a_certificate_causes_a_request_only_after_a_delay() 
         recorded_count.update(|count| count + u32::from(*message == Message::CertificatesRequest));
         true
     });
-    let heartbeat = Message::Heartbeat { view: cluster.get_view(), certified_height: height + 2 };
+    let heartbeat = Message::Heartbeat {
+        view: cluster.get_view(),
+        certified_height: height + 2,
+        score: Default::default(),
+    };
     cluster.apply_input(0, Input::Message { from: cluster.get_sequencer(1), message: heartbeat });
     cluster.run_for(40 * MS);
     assert_eq!(request_count.get(), 0);

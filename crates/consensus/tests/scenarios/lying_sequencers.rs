@@ -35,7 +35,12 @@ fn send_message(
 pub fn run_with_heartbeats(cluster: &mut Cluster, liar: NodeIndex, duration_us: u64) {
     for _ in 0..duration_us.div_ceil(10 * MS) {
         let nodes = cluster.committee.get_nodes();
-        send_message(cluster, liar, nodes, Message::Heartbeat { view: 0, certified_height: 0 });
+        send_message(
+            cluster,
+            liar,
+            nodes,
+            Message::Heartbeat { view: 0, certified_height: 0, score: Default::default() },
+        );
         cluster.run_for(10 * MS);
     }
 }

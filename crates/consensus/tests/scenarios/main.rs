@@ -19,3 +19,4 @@ mod random_faults;
 mod reputation;
 mod restart;
 mod view_changes;
+mod yielding;

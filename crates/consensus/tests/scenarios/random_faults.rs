@@ -28,7 +28,7 @@ pub fn apply_random_fault(cluster: &mut Cluster) {
 }
 
 fn run_seed(seed: u64) {
-    let config = CoreConfig { term_us: 400 * MS, ..CoreConfig::default() };
+    let config = CoreConfig { term_us: 400 * MS, long_term_us: 400 * MS, ..CoreConfig::default() };
     let mut cluster =
         Cluster::start_with(TestCluster::new(&[3, 2, 2, 2, 1], 1 + seed as usize % 4, 1), config, seed);
     for _ in 0..60 {

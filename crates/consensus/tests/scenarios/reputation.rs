@@ -12,9 +12,9 @@ use crate::cluster::{Cluster, MS, SECOND};
 
 const PENALTY_US: u64 = 10 * SECOND;
 
-/// Returns a cluster in which every sequencer has had a term.
+/// Returns a cluster in which every sequencer has had a term, and every term lasts 2 s. `yielding.rs` has long terms.
 pub fn start_warm_cluster(verifier_count: usize) -> Cluster {
-    let config = CoreConfig { penalty_us: PENALTY_US, ..CoreConfig::default() };
+    let config = CoreConfig { penalty_us: PENALTY_US, long_term_us: 2 * SECOND, ..CoreConfig::default() };
     let mut cluster = Cluster::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), config, 0);
     cluster.load_interval_us = Some(50 * MS);
     cluster.run_for(7 * SECOND);
@@ -22,7 +22,7 @@ pub fn start_warm_cluster(verifier_count: usize) -> Cluster {
 }
 
 /// Returns when `sequencer` began each of its terms within `duration_us`, and how long each lasted.
-fn record_terms(cluster: &mut Cluster, sequencer: NodeIndex, duration_us: u64) -> Vec<(u64, u64)> {
+pub fn record_terms(cluster: &mut Cluster, sequencer: NodeIndex, duration_us: u64) -> Vec<(u64, u64)> {
     let (end_us, mut terms) = (cluster.now_us + duration_us, Vec::new());
     while cluster.now_us < end_us {
         cluster
@@ -34,7 +34,7 @@ fn record_terms(cluster: &mut Cluster, sequencer: NodeIndex, duration_us: u64) -
     terms
 }
 
-fn find_skip_reason(cluster: &mut Cluster, sequencer: NodeIndex) -> Option<ComplaintReason> {
+pub fn find_skip_reason(cluster: &mut Cluster, sequencer: NodeIndex) -> Option<ComplaintReason> {
     cluster.get_process(0).core.list_skipped_sequencers().get(&sequencer).copied()
 }
 
@@ -49,7 +49,7 @@ fn record_complainers(cluster: &mut Cluster) -> Rc<RefCell<BTreeSet<NodeIndex>>>
     complainers
 }
 
-fn delay_locks(cluster: &mut Cluster, sequencer: NodeIndex, delay_us: u64) {
+pub fn delay_locks(cluster: &mut Cluster, sequencer: NodeIndex, delay_us: u64) {
     cluster.get_extra_delay_us = Box::new(move |from, _, message| {
         u64::from(from == sequencer && matches!(message, Message::Certificate(_))) * delay_us
     });

@@ -30,11 +30,9 @@ impl SkippedSequencers {
     pub fn report_sequencers(
         &self,
         committee: &Committee,
-        mut reasons: BTreeMap<NodeIndex, ComplaintReason>,
+        reasons: BTreeMap<NodeIndex, ComplaintReason>,
         problems: &ProblemBoard,
     ) {
-        // That is an ordinary failover, after which the sequencer keeps its turns.
-        reasons.retain(|_, reason| *reason != ComplaintReason::Silent);
         let get_name = |sequencer: NodeIndex| &committee.get_node(sequencer).name;
         let messages = reasons.iter().map(|(sequencer, reason)| {
             format!("{} is skipped, because {}", get_name(*sequencer), reason.describe())

@@ -103,9 +103,11 @@ impl Adversary for LyingServer {
                 2 => blocks.pop().map(|_| Message::FinalBlocks { blocks, proof }),
                 _ => None,
             },
-            Message::Heartbeat { .. } => {
-                Some(Message::Heartbeat { view: u64::MAX, certified_height: u64::MAX })
-            }
+            Message::Heartbeat { .. } => Some(Message::Heartbeat {
+                view: u64::MAX,
+                certified_height: u64::MAX,
+                score: Default::default(),
+            }),
             Message::Block(_) => None,
             Message::Chain(blocks) => Some(Message::Chain(blocks.into_iter().rev().collect())),
             message => Some(message),

@@ -22,6 +22,7 @@ mod hide_slow_syncs;
 mod invalid_blocks;
 mod lying_server;
 mod postdate;
+mod score_lies;
 mod silent;
 mod stalling_server;
 mod starve_standbys;
@@ -43,6 +44,7 @@ pub(crate) use self::coalition::Coalition;
 pub use self::coalition::{Parameter, Strategy};
 pub use self::delay_catch_up::{DataReply, DelayCatchUp};
 use self::invalid_blocks::Defect;
+pub use self::score_lies::ScoreLie;
 use self::withhold::Withheld;
 use crate::world::{ProcessIndex, World};
 
@@ -268,7 +270,9 @@ impl<'a> Context<'a> {
         self.send_message_after(0, to, message);
     }
 
-    fn send_message_after(&mut self, delay_us: u64, to: NodeIndex, message: Message) {
+    fn send_message_after(&mut self, delay_us: u64, to: NodeIndex, mut message: Message) {
+        let (lie, now_us) = (self.world.setup.score_lie, self.world.now_us);
+        let delay_us = delay_us + lie.map_or(0, |lie| lie.alter_message(now_us, to, &mut message));
         self.world.checker.observe_message(self.node, &message);
         self.world.send_message(self.index, to, message, self.delay_us + delay_us);
     }

@@ -34,6 +34,10 @@ pub(super) struct Startup {
 
 fn create_settings(machine: &Machine, world: &World, replica: &Replica) -> NodeSettings {
     let mut settings = world.setup.create_node_settings(&replica.get_membership().epochs);
+    // Any faulty verifier can ask for this, which gives liars the most turns. Honest verifiers still allow long terms.
+    if !world.setup.list_byzantine_nodes().is_empty() && replica.role == Role::Sequencer {
+        settings.core.long_term_us = settings.core.term_us;
+    }
     if machine.adversary.as_ref().is_some_and(|adversary| adversary.ignores_term_limit()) {
         (settings.core.term_us, settings.core.min_term_us) = (u64::MAX / 2, u64::MAX / 2);
         settings.core.short_term_us = u64::MAX >> 20;

@@ -20,7 +20,7 @@ fn create_setup(seed: u64, stakes: &[u64]) -> Setup {
     setup.backfill_delay_us = 8 * SECOND;
     setup.id_window_after_ms = 600;
     // A wiped verifier waits for two changes of view.
-    setup.core.term_us = 200 * MILLISECOND;
+    (setup.core.term_us, setup.core.long_term_us) = (200 * MILLISECOND, 200 * MILLISECOND);
     setup.core.state_sync_threshold = Some(StateSyncThreshold { cost_per_block: 1, fixed_cost: 10 });
     setup
 }

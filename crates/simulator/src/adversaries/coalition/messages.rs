@@ -46,7 +46,7 @@ impl Member {
                 let delay_us = strategy.get_duration_us(Parameter::ProposalDelay)?;
                 return Some(delay_us.max(first_us.saturating_sub(world.now_us)));
             }
-            Message::Heartbeat { view, certified_height } => {
+            Message::Heartbeat { view, certified_height, .. } => {
                 match strategy.get_value(Parameter::HeartbeatClaim) {
                     "behind" => (*view, *certified_height) = (0, 0),
                     "ahead" => (*view, *certified_height) = (*view + 1, *certified_height + 1_000),

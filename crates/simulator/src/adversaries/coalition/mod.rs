@@ -173,6 +173,7 @@ impl Adversary for Member {
             false => honest_us,
         };
         config.term_us = choose(Parameter::Term, honest.term_us);
+        config.long_term_us = config.term_us;
         config.min_term_us = choose(Parameter::Term, honest.min_term_us);
         config.short_term_us = choose(Parameter::ShortTerm, honest.short_term_us);
         config.max_block_spacing_us = choose(Parameter::IdleSpacing, honest.max_block_spacing_us);
