@@ -58,6 +58,7 @@ fn damaged_record_is_never_served() {
         for _ in 0..2 {
             let ledger = &fixture.ledger;
             assert!(is_damaged(ledger.read_account(3, 0)) && is_damaged(ledger.prove_account(3, 0)));
+            assert!(is_damaged(ledger.prove_accounts(&[3, 20], 0)));
             assert!(is_damaged(ledger.read_chunk(0, 0)) && is_damaged(ledger.verify_chunk(0)));
             assert_eq!(ledger.read_account(20, 0).unwrap().unwrap().balance, 1_000_000);
             let transfers = [

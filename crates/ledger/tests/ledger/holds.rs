@@ -177,6 +177,7 @@ fn damaged_hold_or_terms_are_not_read_and_only_their_chunk_is_repaired() {
             matches!(read, Err(ReadError::DamagedState { part, .. }) if part == table.get_name()),
             "{read:?}"
         );
+        assert_eq!(ledger.prove_accounts(&[1, 2], 1).is_err(), table != TableId::Holds);
         assert_eq!((0..5).filter(|step| ledger.verify_chunk(*step).is_err()).count(), 1);
         assert!(ledger.execute_block(&block, ExecutionPath::Tuned).unwrap_err().is_divergence());
 
