@@ -10,25 +10,30 @@
 
 mod prover;
 mod query_order;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::wire::QueryError;
 use attestlog_types::{Committee, NodeIndex};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
+use crate::reply_delays::ReplyDelays;
 use crate::{FreshnessError, NodeError};
 pub use prover::{FreshnessProver, StatementTransport};
-use query_order::{QueryOrder, take_replacements};
+use query_order::{QueryOrder, RoundPlan, take_replacements};
 
 /// Limits one caller to at most 10,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
 const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(96);
 const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
-/// A round that is not confirmed by then asks the remaining verifiers too.
-const HEDGE_DELAY: Duration = Duration::from_millis(25);
+/// A round that is not confirmed this long after its quorum was expected asks the remaining verifiers too. Under load, a
+/// later round that avoids the stalled verifiers confirms it first.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// A waiting read joins another round this often, because replies get lost and locks get abandoned.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
@@ -49,14 +54,11 @@ pub trait RoundTransport: Send + Sync + 'static {
     fn prefetch_finality(&self) {}
 }
 
-/// With its epoch.
-type SharedQueryOrder = Arc<Mutex<(u64, QueryOrder)>>;
-
 /// Runs one round for all the reads that arrived before it started. Rounds overlap.
 pub struct FreshnessRounds<T> {
     transport: T,
     schedule: Mutex<Schedule>,
-    query_order: SharedQueryOrder,
+    query_order: Arc<QueryOrder>,
     /// The number of the latest confirmed round, and its height. It also serves the reads of earlier rounds.
     confirmed: watch::Sender<(u64, u64)>,
 }
@@ -85,9 +87,9 @@ struct Replies {
 
 /// Returns the lowest value that is at least that of each member of some quorum. `reports` holds a value and a
 /// stake for each verifier, in ascending order.
-pub fn find_quorum_bound(committee: &Committee, reports: &[(u64, u64)]) -> Option<u64> {
+pub fn find_quorum_bound<T: Copy>(committee: &Committee, reports: &[(T, u64)]) -> Option<T> {
     let mut total_stake = 0;
-    let completes_quorum = |(_, stake): &&(u64, u64)| {
+    let completes_quorum = |(_, stake): &&(T, u64)| {
         total_stake += stake;
         committee.is_quorum(total_stake)
     };
@@ -123,8 +125,8 @@ impl Replies {
     }
 }
 
-fn create_query_order(committee: &Committee) -> (u64, QueryOrder) {
-    (committee.epoch, QueryOrder::new(committee, rand::random::<u16>().into()))
+fn create_query_order() -> Arc<QueryOrder> {
+    Arc::new(QueryOrder::new(rand::random::<u16>().into()))
 }
 
 fn get_round_spacing(committee: &Committee) -> Duration {
@@ -133,17 +135,21 @@ fn get_round_spacing(committee: &Committee) -> Duration {
 
 impl<T: RoundTransport> FreshnessRounds<T> {
     pub fn new(transport: T) -> Arc<Self> {
-        let query_order = Arc::new(Mutex::new(create_query_order(&transport.get_committee())));
-        Self::with_query_order(transport, query_order)
+        Self::with_query_order(transport, create_query_order())
     }
 
-    fn with_query_order(transport: T, query_order: SharedQueryOrder) -> Arc<Self> {
+    fn with_query_order(transport: T, query_order: Arc<QueryOrder>) -> Arc<Self> {
         Arc::new(Self {
             query_order,
             transport,
             schedule: Mutex::default(),
             confirmed: watch::Sender::new((0, 0)),
         })
+    }
+
+    /// Rounds keep these estimates current for every verifier and observer.
+    pub(crate) fn get_reply_delays(&self) -> &ReplyDelays {
+        &self.query_order.delays
     }
 
     /// Returns a final height that is at least that of every block that was final before this call.
@@ -214,32 +220,38 @@ impl<T: RoundTransport> FreshnessRounds<T> {
         due_time
     }
 
-    async fn run_round(self: Arc<Self>, round: Arc<Round>) {
-        let (committee, transport) = (&*round.committee, &self.transport);
-        transport.prefetch_finality();
-        let query_verifier =
-            |verifier| async move { (verifier, transport.query_commit_height(verifier).await) };
-        let start_time = Instant::now();
-        let (mut unanswered, others) = {
-            let mut order = self.query_order.lock();
-            if order.0 != committee.epoch {
-                *order = create_query_order(committee);
+    /// Returns `None` for an observer, which is asked only to measure its delay.
+    async fn query_node(&self, committee: &Committee, node: NodeIndex) -> Result<Option<u64>, NodeError> {
+        let request = async {
+            match (self.transport.query_commit_height(node).await, committee.is_verifier(node)) {
+                (Ok(_) | Err(NodeError::Query(QueryError::NotReady)), false) => Ok(None),
+                (reply, _) => reply.map(Some),
             }
-            order.1.split_verifiers(committee, start_time)
         };
-        let mut queries: FuturesUnordered<_> = unanswered.iter().copied().map(query_verifier).collect();
-        let (mut others, mut reports) = (others.into_iter(), Vec::new());
+        self.get_reply_delays().measure_request(node, request).await
+    }
+
+    async fn run_round(self: Arc<Self>, round: Arc<Round>) {
+        let (rounds, committee, transport) = (&*self, &*round.committee, &self.transport);
+        transport.prefetch_finality();
+        let query_node = |node| async move { (node, rounds.query_node(committee, node).await) };
+        let start_time = Instant::now();
+        let RoundPlan { first_nodes, other_verifiers, quorum_delay } =
+            self.query_order.plan_round(committee, start_time);
+        let mut hedge_time = Some(start_time + quorum_delay.min(RETRY_INTERVAL) + HEDGE_DELAY);
+        let mut queries: FuturesUnordered<_> = first_nodes.into_iter().map(query_node).collect();
+        let (mut others, mut reports) = (other_verifiers.into_iter(), Vec::new());
         let mut confirmed = self.confirmed.subscribe();
-        let mut quorum_height = None;
+        let (mut quorum_height, mut overdue_height) = (None, None);
         while quorum_height.is_some() || !queries.is_empty() {
             let height = quorum_height.unwrap_or_default();
             tokio::select! {
                 biased;
                 Some((verifier, reply)) = queries.next() => {
-                    unanswered.retain(|other| *other != verifier);
+                    let Some(reply) = reply.transpose() else { continue };
                     match reply {
                         Ok(height) => reports.push((verifier, height)),
-                        Err(_) => queries.extend(take_replacements(committee, verifier, &mut others).map(query_verifier)),
+                        Err(_) => queries.extend(take_replacements(committee, verifier, &mut others).map(query_node)),
                     }
                     let mut replies = round.replies.lock();
                     replies.add_reply(verifier, committee.get_stake(verifier), reply);
@@ -248,25 +260,33 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                         .map(|height| height.max(committee.get_base_header().height));
                 }
                 () = transport.wait_for_final_height(height), if quorum_height.is_some() => {
-                    if transport.get_committee().epoch != committee.epoch {
-                        // A later round also serves the reads of this one.
-                        return drop(self.join_round());
+                    // The round has waited for a height that other verifiers made unnecessary, and that may be false.
+                    if let Some(overdue_height) = overdue_height.filter(|overdue| *overdue > height) {
+                        let higher_reports = reports.iter().filter(|it| it.1 >= overdue_height);
+                        self.query_order.demote_verifiers(higher_reports.map(|it| it.0), Instant::now());
                     }
-                    self.confirmed.send_if_modified(|latest| {
-                        *latest = (round.number, height).max(*latest);
-                        latest.0 == round.number
-                    });
-                    return;
+                    self.confirm_round(&round, height);
+                    break;
                 }
-                _ = confirmed.wait_for(|(number, _)| *number > round.number) => return,
-                () = sleep_until(start_time + HEDGE_DELAY), if others.len() > 0 => {
-                    // The round waits for the silent ones, or for a height that may be false.
-                    let is_awaited = |height: &u64| quorum_height.is_some_and(|awaited| *height >= awaited);
-                    unanswered.extend(reports.iter().filter(|(_, height)| is_awaited(height)).map(|it| it.0));
-                    self.query_order.lock().1.demote_verifiers(&unanswered, Instant::now());
-                    queries.extend(others.by_ref().map(query_verifier));
+                _ = confirmed.wait_for(|(number, _)| *number > round.number) => break,
+                () = sleep_until(hedge_time.unwrap_or(start_time)), if hedge_time.is_some() => {
+                    (hedge_time, overdue_height) = (None, quorum_height);
+                    queries.extend(others.by_ref().map(query_node));
                 }
             }
         }
+        // The late replies show which nodes are slow.
+        queries.count().await;
+    }
+
+    fn confirm_round(self: &Arc<Self>, round: &Round, height: u64) {
+        if self.transport.get_committee().epoch != round.committee.epoch {
+            // A later round also serves the reads of this one.
+            return drop(self.join_round());
+        }
+        self.confirmed.send_if_modified(|latest| {
+            *latest = (round.number, height).max(*latest);
+            latest.0 == round.number
+        });
     }
 }

@@ -34,6 +34,7 @@ pub mod http;
 mod outcome;
 mod reader;
 mod renewal;
+mod reply_delays;
 mod stated_pauses;
 mod stored_operations;
 mod submitter;

@@ -11,6 +11,7 @@ mod epochs;
 mod facts;
 mod failover;
 mod fresh;
+mod hedging;
 mod history;
 mod lookup;
 mod relay;
@@ -20,6 +21,7 @@ mod retention;
 mod state;
 mod time;
 
+use std::hash::RandomState;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -83,7 +85,8 @@ struct Shared {
     /// Set once a task keeps `clock` current.
     clock_start: tokio::sync::OnceCell<()>,
     /// Makes processes send the fresh balance reads of one height to different nodes.
-    server_offset: usize,
+    server_hasher: RandomState,
+    repeat_budget: hedging::RepeatBudget,
     /// When every node was last asked for its height because an answer looked stale.
     last_refresh: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -128,7 +131,8 @@ impl Reader {
             rounds: FreshnessRounds::new(transport),
             cluster,
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
-            server_offset: rand::random::<u16>().into(),
+            server_hasher: RandomState::new(),
+            repeat_budget: hedging::RepeatBudget::new(),
             clock: ClusterClock::new(),
             wall_clock_step: Default::default(),
             clock_start: Default::default(),

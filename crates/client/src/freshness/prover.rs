@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    FreshnessRounds, RETRY_INTERVAL, RoundTransport, SharedQueryOrder, create_query_order, get_round_spacing,
+    FreshnessRounds, QueryOrder, RETRY_INTERVAL, RoundTransport, create_query_order, get_round_spacing,
 };
 use crate::{FreshnessError, NodeError};
 
@@ -35,7 +35,7 @@ pub trait StatementTransport: RoundTransport {
 /// Concurrent callers share one challenge, so the verifiers' signatures do not grow with their number.
 pub struct FreshnessProver<T> {
     transport: T,
-    query_order: SharedQueryOrder,
+    query_order: Arc<QueryOrder>,
     /// `Some` while a task is starting its batches.
     queue: Mutex<Option<VecDeque<Request>>>,
     batch_slots: Arc<Semaphore>,
@@ -50,7 +50,7 @@ struct Request {
 impl<T: StatementTransport> FreshnessProver<T> {
     pub fn new(transport: T) -> Arc<Self> {
         Arc::new(Self {
-            query_order: Arc::new(Mutex::new(create_query_order(&transport.get_committee()))),
+            query_order: create_query_order(),
             transport,
             queue: Mutex::default(),
             batch_slots: Arc::new(Semaphore::new(MAX_CONCURRENT_BATCHES)),

@@ -10,11 +10,11 @@ use std::time::Duration;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
-use attestlog_types::{Account, AccountState, FinalityProof, NodeIndex, ProvenAccounts};
+use attestlog_types::{Account, AccountState, FinalityProof, ProvenAccounts};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use super::failover::Verdict;
+use super::failover::{Candidates, Verdict};
 use super::fresh::JoinedRound;
 use super::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
@@ -220,7 +220,7 @@ impl Reader {
             }
             Ok(Verdict::Accept(Some(absent_height)))
         };
-        let candidates = self.select_account_server(min_height).into();
+        let candidates = if self.is_fresh() { Candidates::Nearest } else { Candidates::All };
         if let Some(Some(height)) =
             self.query_committee(&committee, min_height, query, candidates, judge).await?
             && self.is_epoch_current(&committee, min_height).await?
@@ -231,15 +231,6 @@ impl Reader {
             );
         }
         Ok(())
-    }
-
-    /// Fresh reads name a certificate that is new to most nodes, so those of one height go to one node, which
-    /// checks it once.
-    fn select_account_server(&self, height: u64) -> Option<NodeIndex> {
-        let committee = self.get_committee();
-        let mut nodes = committee.get_verifiers().chain(committee.get_observers());
-        let index = (height as usize).wrapping_add(self.shared.server_offset) % nodes.clone().count();
-        nodes.nth(index).filter(|_| self.is_fresh())
     }
 
     /// Verifies `reply`, which may prove only accounts of `batch`.

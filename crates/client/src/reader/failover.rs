@@ -1,6 +1,7 @@
 //! Sends one query to as many nodes as it takes to get an answer that can be believed.
 
 use std::collections::{HashSet, VecDeque};
+use std::hash::BuildHasher;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -8,20 +9,15 @@ use attestlog_types::wire::{Query, QueryError, QueryReply};
 use attestlog_types::{Committee, NodeIndex, Role};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reader;
-use super::lookup::MAX_SMALL_LOOKUP_IDS;
+use super::hedging::{HEDGE_DELAY, HedgeSchedule};
+use crate::reply_delays::add_tolerance;
 use crate::{NodeError, ReadError};
 
-/// How long a node may take before another is asked too. Each further hedge waits twice as long.
-const HEDGE_DELAY: Duration = Duration::from_millis(50);
-/// The same for large replies, and for long polls: an idle log still has a block every 200 ms.
-const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
-/// After this many hedges, each asks twice as many nodes, because a third of the stake may be silent. Doubling at once
-/// would add to an overload.
-const SINGLE_HEDGE_COUNT: u32 = 2;
+/// A balance read asks the sequencers only after this, or once every other node has failed.
+const SEQUENCER_DELAY: Duration = Duration::from_secs(1);
 
 /// What a caller makes of a reply that it could not fault.
 pub(super) enum Verdict<T> {
@@ -38,6 +34,8 @@ pub(super) enum Candidates {
     All,
     /// All, beginning with this one.
     StartingAt(NodeIndex),
+    /// All, by the delays that freshness rounds have measured. The read hedges as soon as its reply is late by those.
+    Nearest,
     WithRole(Role),
 }
 
@@ -53,6 +51,8 @@ struct Attempt<'a> {
     committee: &'a Committee,
     /// Nodes still to ask, best first.
     candidates: VecDeque<NodeIndex>,
+    /// Nodes that are not in `candidates` yet, because they are on the write path.
+    reserved_sequencers: VecDeque<NodeIndex>,
     /// Nodes asked since the last hedge that have not answered.
     awaited: Vec<NodeIndex>,
     /// The least length of `awaited` while there are candidates.
@@ -138,71 +138,105 @@ impl Reader {
         if epochs.borrow().check_checkpoint_reached().is_err() {
             return Box::pin(self.reach_checkpoint()).await.map(|()| None);
         }
-        let mut attempt = Attempt::new(self, committee, self.order_nodes(committee, candidates));
-        let deadline = Instant::now() + self.timeout;
-        let mut hedge_delay = get_hedge_delay(&query);
-        let mut hedge_time = Instant::now() + hedge_delay;
-        // Copies of these replies would fill a slow link.
-        let is_bulk = matches!(query, Query::Blocks { .. } | Query::StateChunk { .. });
-        let (mut replies, mut hedge_count) = (FuturesUnordered::new(), 0);
+        let start_time = Instant::now();
+        let nodes = self.order_nodes(committee, candidates, min_height);
+        let is_measured = candidates == Candidates::Nearest && !self.is_pinned();
+        let expected_delay = is_measured.then(|| self.estimate_delay(nodes[0], start_time)).flatten();
+        let mut hedges = HedgeSchedule::new(&query, expected_delay, start_time);
+        let mut attempt = Attempt::new(self, committee, nodes);
+        let is_balance_read = matches!(query, Query::Accounts { .. }) && !self.is_pinned();
+        if is_balance_read {
+            self.shared.repeat_budget.record_query();
+            attempt.reserve_sequencers();
+        }
+        let (deadline, mut replies) = (start_time + self.timeout, FuturesUnordered::new());
         loop {
             self.check_log_unchanged()?;
             if is_outdated() {
                 return Ok(None);
             }
+            let has_failed =
+                replies.is_empty() && attempt.candidates.is_empty() && attempt.overloaded_nodes.is_empty();
+            if has_failed || start_time.elapsed() >= SEQUENCER_DELAY {
+                attempt.candidates.append(&mut attempt.reserved_sequencers);
+            }
             while let Some(node) = attempt.select_next_node() {
-                let query = query.clone();
-                replies.push(async move {
-                    let reply = match query {
-                        // Often one node holds the path, and the others' `Pruned` ends the retries of `attempt`.
-                        Query::HeaderPath { .. } => {
-                            Box::pin(self.send_query_until_admitted(node, min_height, query)).await
-                        }
-                        _ => self.get_connections().send_query(node, min_height, query).await,
-                    };
-                    (node, reply)
-                });
+                let reply = self.send_attempt(node, min_height, query.clone(), is_measured);
+                replies.push(async move { (node, reply.await) });
             }
             if replies.is_empty() && !attempt.can_retry() {
                 return Err(attempt.into_error());
             }
             tokio::select! {
-                            biased;
-                            Some((node, reply)) = replies.next() => {
-                                if is_outdated() {
-                                    return Ok(None);
-                                }
-                                let verdict = reply.and_then(|reply| judge(node, reply));
-                                // An epoch that began while `judge` ran can have made a valid reply fail.
-                                if verdict.is_err() && is_outdated() {
-                                    return Ok(None);
-                                }
-                                if let Some(result) = attempt.handle_verdict(node, verdict) {
-                                    return result.map(Some);
-                                }
-                                // A page needs a blocking set, which the verifiers that have not answered no longer are.
-                                if matches!(query, Query::AccountHistory { .. })
-                                    && !committee.is_blocking(committee.get_total_stake() - attempt.pruned_stake)
-                                {
-                                    return Err(attempt.into_error());
-                                }
-                            }
-                            _ = epochs.changed() => {}
-                            () = sleep_until(hedge_time.min(deadline)) => {
-                                if hedge_time >= deadline {
-                                    return Err(attempt.into_error());
-                                }
-                                // A node that waits for a height that is not final yet is not slow.
-            attempt.start_hedge(min_height <= self.get_floor_height());
-                                hedge_count += 1;
-                                if hedge_count > SINGLE_HEDGE_COUNT && !is_bulk {
-                                    attempt.min_awaited_count = attempt.min_awaited_count.saturating_mul(2);
-                                }
-                                hedge_delay = (hedge_delay * 2).min(MAX_HEDGE_DELAY);
-                                hedge_time = Instant::now() + hedge_delay;
-                            }
-                        }
+                biased;
+                Some((node, reply)) = replies.next() => {
+                    if is_outdated() {
+                        return Ok(None);
+                    }
+                    let verdict = reply.and_then(|reply| judge(node, reply));
+                    // An epoch that began while `judge` ran can have made a valid reply fail.
+                    if verdict.is_err() && is_outdated() {
+                        return Ok(None);
+                    }
+                    if let Some(result) = attempt.handle_verdict(node, verdict) {
+                        return result.map(Some);
+                    }
+                    // A page needs a blocking set, which the verifiers that have not answered no longer are.
+                    if matches!(query, Query::AccountHistory { .. })
+                        && !committee.is_blocking(committee.get_total_stake() - attempt.pruned_stake)
+                    {
+                        return Err(attempt.into_error());
+                    }
+                }
+                _ = epochs.changed() => {}
+                () = sleep_until(hedges.next_time.min(deadline)) => {
+                    if hedges.next_time >= deadline {
+                        return Err(attempt.into_error());
+                    }
+                    let is_overdue = start_time.elapsed() >= HEDGE_DELAY;
+                    // A node that waits for a height that is not final yet is not slow.
+                    if is_overdue && min_height <= self.get_floor_height() {
+                        attempt.demote_awaited_nodes();
+                    }
+                    let mut node_count = hedges.start_hedge(attempt.min_awaited_count, Instant::now());
+                    if attempt.claim_stake.is_some() && !is_overdue {
+                        // A blocking set takes longer than the nearest node.
+                        node_count = 0;
+                    } else if is_balance_read {
+                        node_count = self.shared.repeat_budget.take_repeats(attempt.limit_hedge(node_count));
+                    }
+                    attempt.start_hedge(node_count);
+                }
+            }
         }
+    }
+
+    async fn send_attempt(
+        &self,
+        node: NodeIndex,
+        min_height: u64,
+        query: Query,
+        is_measured: bool,
+    ) -> Result<QueryReply, NodeError> {
+        if is_measured {
+            let (shared, read_timeout) = (self.shared.clone(), self.timeout);
+            // The task outlives a read that another node answers, so that this node's whole delay is measured.
+            let task = tokio::spawn(async move {
+                let request = shared.connections.send_query(node, min_height, query);
+                timeout(read_timeout, shared.rounds.get_reply_delays().measure_request(node, request)).await
+            });
+            // Without a reply, the read ends at its own deadline.
+            if let Ok(Ok(reply)) = task.await { reply } else { std::future::pending().await }
+        } else if matches!(query, Query::HeaderPath { .. }) {
+            // Often one node holds the path, and the others' `Pruned` ends the retries of the attempt.
+            Box::pin(self.send_query_until_admitted(node, min_height, query)).await
+        } else {
+            self.get_connections().send_query(node, min_height, query).await
+        }
+    }
+
+    fn estimate_delay(&self, node: NodeIndex, now: Instant) -> Option<Duration> {
+        self.shared.rounds.get_reply_delays().estimate_delay(node, now)
     }
 
     /// Returns whether `stake` makes an unproven answer believable. A pinned reader believes its node.
@@ -216,7 +250,7 @@ impl Reader {
 
     /// Rotates the first choice over verifiers and observers. Sequencers, which are on the write path, come after them,
     /// and demoted nodes last.
-    fn order_nodes(&self, committee: &Committee, candidates: Candidates) -> Vec<NodeIndex> {
+    fn order_nodes(&self, committee: &Committee, candidates: Candidates, min_height: u64) -> Vec<NodeIndex> {
         if let Some(node) = self.pinned_node {
             return vec![node];
         }
@@ -238,6 +272,9 @@ impl Reader {
                 alternatives.shuffle(&mut rand::rng());
             }
         }
+        if candidates == Candidates::Nearest {
+            self.sort_by_delay(&mut nodes, min_height, now);
+        }
         for node in committee.get_sequencers() {
             if is_healthy(&node) { nodes.push(node) } else { demoted.push(node) }
         }
@@ -247,13 +284,15 @@ impl Reader {
         }
         nodes
     }
-}
 
-fn get_hedge_delay(query: &Query) -> Duration {
-    match query {
-        Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. } => BULK_HEDGE_DELAY,
-        Query::Lookup { ids } if ids.len() > MAX_SMALL_LOOKUP_IDS => BULK_HEDGE_DELAY,
-        _ => HEDGE_DELAY,
+    /// Fresh reads name a certificate that is new to most nodes. Among the nearest nodes, the order depends only on
+    /// `height`, so that one of them checks it.
+    fn sort_by_delay(&self, nodes: &mut [NodeIndex], height: u64, now: Instant) {
+        let estimate_delay = |node: &NodeIndex| self.estimate_delay(*node, now).unwrap_or(Duration::MAX);
+        let max_near_delay = add_tolerance(nodes.iter().map(estimate_delay).min().unwrap_or_default());
+        nodes.sort_by_cached_key(|node| {
+            (estimate_delay(node).max(max_near_delay), self.shared.server_hasher.hash_one((node, height)))
+        });
     }
 }
 
@@ -264,6 +303,7 @@ impl<'a> Attempt<'a> {
             committee,
             possible_holder_count: candidates.len(),
             candidates: candidates.into(),
+            reserved_sequencers: VecDeque::new(),
             awaited: Vec::new(),
             min_awaited_count: 1,
             transient_failures: Vec::new(),
@@ -288,11 +328,28 @@ impl<'a> Attempt<'a> {
         self.candidates.remove(index).inspect(|node| self.awaited.push(*node))
     }
 
-    /// Stops counting on the awaited nodes. Their replies are still used if they arrive.
-    fn start_hedge(&mut self, demotes_nodes: bool) {
-        for node in self.awaited.drain(..).filter(|_| demotes_nodes) {
-            self.reader.get_connection(node).demote_node();
+    fn reserve_sequencers(&mut self) {
+        let is_sequencer = |node: &NodeIndex| self.committee.find_role(*node) == Some(Role::Sequencer);
+        (self.reserved_sequencers, self.candidates) = self.candidates.iter().copied().partition(is_sequencer);
+    }
+
+    fn demote_awaited_nodes(&self) {
+        self.awaited.iter().for_each(|node| self.reader.get_connection(*node).demote_node());
+    }
+
+    /// Returns `node_count`, or the number of nodes that a hedge can ask if that is lower.
+    fn limit_hedge(&self, node_count: usize) -> usize {
+        node_count.min(self.candidates.len() + self.transient_failures.len())
+    }
+
+    /// Has `node_count` further nodes asked, and stops counting on the awaited ones unless it is 0. Their replies are
+    /// still used if they arrive.
+    fn start_hedge(&mut self, node_count: usize) {
+        if node_count == 0 {
+            return;
         }
+        self.awaited.clear();
+        self.min_awaited_count = node_count;
         if self.candidates.is_empty() && self.can_retry() {
             let failed_nodes = std::mem::take(&mut self.transient_failures);
             self.candidates = failed_nodes.into_iter().filter(|node| self.is_retried(node)).collect();

@@ -17,7 +17,7 @@ use crate::freshness::{Round, RoundTransport, StatementTransport};
 use crate::{FreshnessError, LogChange, NodeError, ReadError};
 
 /// How long a round waits for a certificate before more nodes are polled. Each further hedge waits twice as long.
-const HEDGE_DELAY: Duration = Duration::from_millis(20);
+const HEDGE_DELAY: Duration = Duration::from_millis(4);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(320);
 
 /// A round that a read has joined.
@@ -111,7 +111,7 @@ struct FinalityPoller {
     connections: Arc<Connections>,
     /// The nodes with a poll in progress, and whether another one follows it.
     polled_nodes: Mutex<HashMap<NodeIndex, bool>>,
-    /// A sequencer or an observer. Verifiers learn of finality up to 15 ms later.
+    /// The sequencer or observer that was last the first to prove a height. Verifiers learn of finality up to 15 ms later.
     preferred_node: AtomicU16,
 }
 
@@ -213,13 +213,14 @@ impl FinalityPoller {
         }
     }
 
-    /// Returns whether `node` proved the highest height that this process knows.
+    /// Returns whether `node` was the first to prove a height to this process.
     async fn poll_node(&self, node: NodeIndex) -> Result<bool, NodeError> {
         let (min_height, query) =
             (self.cluster.get_verified_height() + 1, Query::Finality(BlockSelector::Latest));
         let reply = self.connections.send_query(node, min_height, query).await?;
         let Answer::Finality(mut proof) = reply.answer else { return Err(make_mismatch_error()) };
+        let is_new = proof.header.height > self.cluster.get_verified_height();
         self.cluster.verify_finality(&mut proof)?;
-        Ok(proof.header.height >= min_height.max(self.cluster.get_verified_height()))
+        Ok(is_new)
     }
 }

@@ -1,6 +1,7 @@
 //! The client against scripted nodes, honest and lying, on real TLS connections and a real ledger.
 
 mod account_batches;
+mod balance_servers;
 mod chain;
 mod cluster;
 mod epochs;
