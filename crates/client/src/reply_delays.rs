@@ -11,7 +11,6 @@ use tokio::time::Instant;
 /// since a slow machine still answers promptly between its stalls.
 const RISE_DIVISOR: u32 = 8;
 const FALL_DIVISOR: u32 = 32;
-const IDLE_DURATION_DIVISOR: u32 = 4;
 /// Bounds how long the average of a node remains high after an outage.
 const MAX_SAMPLE: Duration = Duration::from_secs(1);
 /// A shorter interval would add packets to the rounds of a small cluster and tell nothing new.
@@ -66,13 +65,6 @@ impl ReplyDelays {
         let delay = nodes.get(&node)?;
         let age = delay.start_times.first().map(|time| now.saturating_duration_since(*time));
         if delay.has_failed { Some(Duration::MAX) } else { delay.average.max(age) }
-    }
-
-    /// Like `estimate_delay`, for a query that waits for this one node. A node that was not asked lately may have
-    /// stalled unnoticed, so it counts as slower.
-    pub fn estimate_server_delay(&self, node: NodeIndex, now: Instant) -> Option<Duration> {
-        let idle_duration = now.saturating_duration_since(self.0.lock().get(&node)?.last_start_time?);
-        Some(self.estimate_delay(node, now)?.saturating_add(idle_duration / IDLE_DURATION_DIVISOR))
     }
 
     /// Returns the one of `nodes` whose estimate is oldest, unless each was asked recently or has yet to answer.

@@ -288,9 +288,7 @@ impl Reader {
     /// Fresh reads name a certificate that is new to most nodes. Among the nearest nodes, the order depends only on
     /// `height`, so that one of them checks it.
     fn sort_by_delay(&self, nodes: &mut [NodeIndex], height: u64, now: Instant) {
-        let delays = self.shared.rounds.get_reply_delays();
-        let estimate_delay =
-            |node: &NodeIndex| delays.estimate_server_delay(*node, now).unwrap_or(Duration::MAX);
+        let estimate_delay = |node: &NodeIndex| self.estimate_delay(*node, now).unwrap_or(Duration::MAX);
         let max_near_delay = add_tolerance(nodes.iter().map(estimate_delay).min().unwrap_or_default());
         nodes.sort_by_cached_key(|node| {
             (estimate_delay(node).max(max_near_delay), self.shared.server_hasher.hash_one((node, height)))
