@@ -30,7 +30,8 @@ use query_order::{QueryOrder, RoundPlan, take_replacements};
 
 /// Limits one caller to at most 10,000 requests a second in a cluster of any size. See `journal/fresh-reads.md`.
 const ROUND_SPACING_PER_VERIFIER: Duration = Duration::from_micros(96);
-const MIN_ROUND_SPACING: Duration = Duration::from_millis(1);
+/// The rest of the spacing. For 31 verifiers it saves a quarter of the packets. See `journal/one-round-reads.md`.
+const BASE_ROUND_SPACING: Duration = Duration::from_millis(1);
 /// A round that is not confirmed this long after its quorum was expected asks the remaining verifiers too. Under load, a
 /// later round that avoids the stalled verifiers confirms it first.
 const HEDGE_DELAY: Duration = Duration::from_millis(20);
@@ -130,7 +131,7 @@ fn create_query_order() -> Arc<QueryOrder> {
 }
 
 fn get_round_spacing(committee: &Committee) -> Duration {
-    MIN_ROUND_SPACING.max(ROUND_SPACING_PER_VERIFIER * committee.get_verifiers().len() as u32)
+    BASE_ROUND_SPACING + ROUND_SPACING_PER_VERIFIER * committee.get_verifiers().len() as u32
 }
 
 impl<T: RoundTransport> FreshnessRounds<T> {

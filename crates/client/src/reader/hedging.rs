@@ -37,7 +37,7 @@ impl HedgeSchedule {
     /// `expected_delay` is the measured delay of the first node, if the caller chose it by that.
     pub fn new(query: &Query, expected_delay: Option<Duration>, now: Instant) -> Self {
         let delay = match (query, expected_delay) {
-            (_, Some(delay)) => delay.min(HEDGE_DELAY) * 3 / 2 + PROOF_DURATION,
+            (_, Some(delay)) => delay.min(HEDGE_DELAY) * 5 / 4 + PROOF_DURATION,
             (Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. }, _) => {
                 BULK_HEDGE_DELAY
             }
