@@ -69,7 +69,7 @@ Each change by itself, in one site with slow verifiers, one run each. The base h
 
 - Avoiding slow verifiers **adds** packets: without five large stakes a round asks 24 verifiers, not 18. The longer spacing pays for that.
 - **Wrong guess:** a server that the latest round has just asked is less likely to have stalled. Preferring those gave 17.7 against 17.8 ms, and the same
-  query p99. The commit "Prefer balance servers that the latest round has asked" (REJECTED_HASH) holds it, and the third base run and the rows from the third on have it.
+  query p99. The commit "Prefer balance servers that the latest round has asked" (e8e619c9) holds it, and the third base run and the rows from the third on have it.
 - The earlier hedge for certificates is within the noise here, because receipts bring this process certificates from several sequencers. It is kept by reasoning, for a process that only reads.
 - With a slow sequencer the wait for the certificate had a p99 of 24 ms. No choice of nodes helps while one sequencer collects the `Commit` votes.
 - A node checks a multiproof once, after merging its paths. An earlier profile at 200,000 reads/s had a verifier at 0.34 and 0.31 cores against 0.42. It was not measured again.
