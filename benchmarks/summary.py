@@ -41,7 +41,8 @@ def format_run(record: Record) -> str:
         handover_share = f"{record['handover_share']:.2%}" if "handover_share" in record else "unknown"
         parts.append(f"views {median_low(view_counts) if view_counts else 'unknown'} handover {handover_share}")
         withheld_cores = (f"{node['machine']['withheld']:.2f}" for node in list_nodes(record, "sequencer"))
-        parts.append(f"withheld {' '.join(withheld_cores)}")
+        max_load_cores = max(usage["withheld"] for usage in record["load_machines"])
+        parts.append(f"withheld {' '.join(withheld_cores)} load {max_load_cores:.2f}")
         if record["fault"] != "none":
             names = sorted(name for name, node in record["nodes"].items() if node["had_fault"])
             targets = " ".join(names) if 0 < len(names) <= 2 else f"{len(names)} nodes"
