@@ -90,8 +90,8 @@ fn verifier_that_lying_leaders_leave_out_votes() {
 #[test]
 #[should_panic(expected = "for the change of the epoch")]
 fn epoch_changes_beside_a_flood_with_a_short_id_window() {
-    let options = RunOptions { changes_epochs: true, ..RunOptions::default() };
-    require_passes([51002173], options);
+    let options = RunOptions { changes_epochs: true, scenario_seed: Some(51002173), ..RunOptions::default() };
+    require_passes(0..200, options);
 }
 
 /// Known issue: the only honest sequencer loses a turn for an equivocation just before the faults ended, and three liars
@@ -107,7 +107,7 @@ fn log_resumes_soon_after_the_only_honest_sequencer_has_stopped_equivocating() {
 #[test]
 #[should_panic(expected = "the receipt of a new envelope")]
 fn new_envelope_gets_a_receipt_during_an_overload_with_tiny_blocks() {
-    require_passes([68026169], RunOptions::default());
+    require_passes(0..200, RunOptions { scenario_seed: Some(68026169), ..RunOptions::default() });
 }
 
 #[test]
