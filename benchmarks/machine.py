@@ -107,7 +107,10 @@ class Run:
         errors = [server.find_exit_error() for server in servers] + [output.get("error") for output in outputs]
         return {
             "nodes": nodes,
-            "load_machines": [machine_usage] if load_indexes else [],
+            "generators": [
+                {"host": self.machine.host, "machine": machine_usage, "latencies": output.get("latencies", {})}
+                for output in outputs
+            ],
             "histograms": [output["histogram"] for output in outputs if "histogram" in output],
             "errors": [error for error in errors if error],
         }
@@ -139,7 +142,7 @@ class Run:
     def run_bench(self, load_index: int) -> Record:
         load, generator_count = self.load, len(self.machine.load_hosts)
         path, client_count = self.directory / f"histogram-{load_index}.json", load.client_count // generator_count
-        options: list[object] = ["--dir", self.directory, "--histogram", path, "--series"]
+        options: list[object] = ["--dir", self.directory, "--histogram", path, "--series", "--json"]
         options += ["--start-at", self.start_time, "--rate", load.rate // generator_count]
         options += [f"--duration={load.seconds}s", f"--warmup={WARMUP_SECONDS}s", f"--drain-timeout={DRAIN_SECONDS}s"]
         if not load.uses_gateway:
@@ -149,17 +152,19 @@ class Run:
         log_path = self.output_directory / f"bench-{load_index}.log"
         try:
             with log_path.open("w") as log:
-                subprocess.run(command, stdout=log, stderr=log, timeout=timeout, check=True)
+                report = json.loads(subprocess.check_output(command, stderr=log, timeout=timeout))
         except subprocess.SubprocessError as error:
             return {"error": f"bench on {self.machine.host}: {type(error).__name__}: {log_path.read_text()[-300:]}"}
-        return {"histogram": json.loads(path.read_text())}
+        latencies = {key: report[key] for key in ("p50_ms", "p99_ms")}
+        latencies["reads_p99_ms"] = report.get("reads", {}).get("p99_ms", 0)
+        return {"histogram": json.loads(path.read_text()), "latencies": latencies}
 
     def merge_results(self, results: list[Record]) -> Record:
         histograms = [histogram for result in results for histogram in result["histograms"]]
         record: Record = {
             "errors": [error for result in results for error in result["errors"]],
             "nodes": {name: node for result in results for name, node in result["nodes"].items()},
-            "load_machines": [usage for result in results for usage in result["load_machines"]],
+            "generators": [generator for result in results for generator in result["generators"]],
         }
         if len(histograms) < len(self.machine.load_hosts):
             return record

@@ -41,7 +41,7 @@ def format_run(record: Record) -> str:
         handover_share = f"{record['handover_share']:.2%}" if "handover_share" in record else "unknown"
         parts.append(f"views {median_low(view_counts) if view_counts else 'unknown'} handover {handover_share}")
         withheld_cores = (f"{node['machine']['withheld']:.2f}" for node in list_nodes(record, "sequencer"))
-        max_load_cores = max(usage["withheld"] for usage in record["load_machines"])
+        max_load_cores = max(generator["machine"]["withheld"] for generator in record["generators"])
         parts.append(f"withheld {' '.join(withheld_cores)} load {max_load_cores:.2f}")
         if record["fault"] != "none":
             names = sorted(name for name, node in record["nodes"].items() if node["had_fault"])
@@ -86,7 +86,10 @@ def describe_details(record: Record) -> Iterable[str]:
         yield f"a {role}'s cores: {format_mean_rates([node['process'] for node in nodes])}; peak {peak_mebibytes} MiB"
         max_withheld = max(node["machine"]["withheld"] for node in nodes)
         yield f"  machine: {format_mean_rates([node['machine'] for node in nodes])}; most withheld {max_withheld:.2f}"
-    yield f"a load machine: {format_mean_rates(record['load_machines'])}"
+    yield f"a load machine: {format_mean_rates([generator['machine'] for generator in record['generators']])}"
+    for generator in sorted(record["generators"], key=lambda generator: generator["host"]):
+        values = generator["latencies"] | {"withheld": generator["machine"]["withheld"]}
+        yield f"  {generator['host']}: {format_values(values)}"
 
 
 def print_run(record: Record, has_details: bool) -> None:
