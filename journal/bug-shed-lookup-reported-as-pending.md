@@ -5,7 +5,7 @@ as `pending` with HTTP 200.
 
 **Causes.**
 1. A read repeated a failed query only while no node had given a definite answer. A sequencer that has pruned the ids gives one at once, so the holder's
-   `Overloaded` was final. Every kind of read had this rule; header paths had their own way around it.
+   `Overloaded` was final. Every kind of read had this rule, except that of header paths.
 2. A lookup sent 32 queries at once, all to the first node, which has 2 slots and sheds a queue of 250 ms. So one caller caused the overload.
 3. The ids of a failed query became `Unconfirmed`, and the lookup succeeded.
 

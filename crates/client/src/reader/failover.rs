@@ -228,7 +228,7 @@ impl Reader {
             // Without a reply, the read ends at its own deadline.
             if let Ok(Ok(reply)) = task.await { reply } else { std::future::pending().await }
         } else if matches!(query, Query::HeaderPath { .. }) {
-            // Often one node holds the path, and the others' `Pruned` ends the retries of the attempt.
+            // Often one node holds the path, and hedges would ask it again only every 800 ms.
             Box::pin(self.send_query_until_admitted(node, min_height, query)).await
         } else {
             self.get_connections().send_query(node, min_height, query).await
