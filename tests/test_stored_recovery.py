@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from local_cluster import LocalCluster, make_transfer
 from stored_recovery import AMOUNTS, ARTIFACTS, ISSUER, OBSERVER, PAYEE, recover_cluster, write_settings
-from stored_release import NODE_NAMES, RELEASE_DIRECTORY, has_archived_height, unpack_release
+from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
 
 from harness.cluster import wait_until
 
@@ -71,7 +71,13 @@ def test_recovered_log_and_its_archive_continue(cluster):
     assert [audit_log(cluster, "--node", name) for name in UNPRUNED_NODES] == [3] * len(UNPRUNED_NODES)
     cluster.start_nodes()
     height = check_payments(cluster, SURVIVING_PAYMENTS)["height"]
-    wait_until(lambda: has_archived_height(archive_directory, height), "the new payment is archived")
+
+    def is_archived():
+        # The segment appears before the manifest that names it, and an audit ends at the manifest's height.
+        audit = cluster.try_command("audit", "--min-height=0", "--archive", archive_directory, "--json")
+        return audit.returncode == 0 and json.loads(audit.stdout)["height"] >= height
+
+    wait_until(is_archived, "the new payment is archived")
     cluster.run_command("cluster", "down")
     assert audit_log(cluster, "--archive", archive_directory) == 4
     assert [audit_log(cluster, "--node", name) for name in UNPRUNED_NODES] == [4] * len(UNPRUNED_NODES)

@@ -36,8 +36,8 @@ class Duration(NamedTuple):
         return max(1, PEAK_TO_MEAN_RATIO * self.cpu_seconds / max(self.seconds, 1))
 
 
-# A job without a record starts early and reserves 3 cores.
-DEFAULT_DURATION = Duration(seconds=60, cpu_seconds=120)
+# A job without a record starts early and reserves 1.5 cores, which is more than most tests do.
+DEFAULT_DURATION = Duration(seconds=60, cpu_seconds=60)
 
 
 class Scheduling(Enum):
