@@ -16,7 +16,7 @@ SURVIVING_PAYMENTS = ["before-backup", "archived", "journaled"]
 UNPRUNED_NODES = [name for name in NODE_NAMES if name != OBSERVER]
 
 
-@pytest.fixture(params=["cf09303", "602a616d"])
+@pytest.fixture(params=["4fc387a", "cf09303", "602a616d"])
 def cluster(request, tmp_path):
     with LocalCluster(tmp_path) as cluster:
         unpack_release(cluster, RELEASE_DIRECTORY / f"{request.param}-recovered.tar.xz")

@@ -27,7 +27,10 @@ CLOSE_CONNECTION = object()
 def list_variants(enum_name):
     """Returns the names of an enum of the client protocol, by discriminant."""
     source = (REPOSITORY / "crates/types/src/wire.rs").read_text()
-    return re.findall(r"^    ([A-Z]\w+)", source.split(f"pub enum {enum_name} {{")[1].split("\n}")[0], re.MULTILINE)
+    body, names = source.split(f"pub enum {enum_name} {{")[1].split("\n}")[0], []
+    for name, discriminant in re.findall(r"^    ([A-Z]\w+)(?:.* = (\d+),$)?", body, re.MULTILINE):
+        names += [None] * (int(discriminant or len(names)) - len(names)) + [name]
+    return names
 
 
 QUERIES, ANSWERS, SELECTORS = map(list_variants, ["Query", "Answer", "BlockSelector"])
@@ -84,7 +87,7 @@ class MockHandler(BaseHTTPRequestHandler):
         elif request.query == "FreshnessProof" and self.server.prove_freshness:
             reply = self.server.prove_freshness(request)
         elif request.query == "Status":
-            reply = self.server.status_reply
+            reply = 503
         else:
             self.server.requests.append(request)
             self.server.authorization = self.headers["Authorization"]
@@ -120,8 +123,7 @@ def start_server():
     """Returns a function that serves its arguments in order, repeating the last. An integer is a status code.
 
     A function takes the handler and writes the reply itself. `confirm_epoch`, unless it is None, answers
-    `EpochConfirmations` apart from that script, and `prove_freshness` likewise `FreshnessProof`. `Status` gets the
-    server's `status_reply`, at first 503.
+    `EpochConfirmations` apart from that script, and `prove_freshness` likewise `FreshnessProof`. `Status` gets 503.
     """
 
     def start(*replies, get_reply=None, ssl_context=None, confirm_epoch=confirm_epoch, prove_freshness=prove_freshness):
@@ -129,7 +131,6 @@ def start_server():
         remaining = itertools.chain(replies, itertools.cycle(replies[-1:]))
         server.get_reply = get_reply or (lambda request: next(remaining))
         server.confirm_epoch, server.prove_freshness = confirm_epoch, prove_freshness
-        server.status_reply = 503
         server.requests, server.url = [], f"http://127.0.0.1:{server.server_port}"
         if ssl_context:
             server.socket = ssl_context.wrap_socket(server.socket, server_side=True)

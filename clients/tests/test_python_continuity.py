@@ -259,11 +259,9 @@ def test_node_that_cannot_decode_a_signed_round_is_unavailable(start_server):
 def start_recovered_node(start_server, log):
     """The node states the pause before the last block of `log`."""
     pause_us = struct.pack("<QQ", log.headers[-2].timestamp_us + 1, log.headers[-1].timestamp_us - 1)
-    # All fields are empty but `replaced_times_us` and `latest_protocol_version`.
+    # All fields are empty but `replaced_times_us`.
     holdings = encode_answer("Holdings", bytes(50) + encode_list([pause_us]) + bytes(5))
-    node = start_server(get_reply=lambda request: holdings if request.query == "Holdings" else log.get_reply(request))
-    node.status_reply = encode_answer("Status", bytes(17) + struct.pack("<H", 3) + bytes(48))
-    return node
+    return start_server(get_reply=lambda request: holdings if request.query == "Holdings" else log.get_reply(request))
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="known issue")

@@ -167,7 +167,7 @@ impl CatchUp {
     pub fn handle_reply(&mut self, from: NodeIndex, request: SyncRequest, reply: SyncReply, now_us: u64) {
         self.requests.set_time(now_us);
         let membership = self.resources.replica.get_membership();
-        if let SyncRequest::Holdings { nonce } | SyncRequest::BasicHoldings { nonce } = request {
+        if let SyncRequest::Holdings { nonce } = request {
             return self.guard.handle_statement(&self.resources.replica, from, nonce, reply);
         }
         if let SyncRequest::BlockHash { height } = request {

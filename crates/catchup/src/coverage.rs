@@ -126,17 +126,15 @@ impl Coverage {
     }
 }
 
-/// Returns how long each member keeps a block. A silent one may keep it for ever. One of an earlier release counts
-/// with the shortest stated retention.
+/// Returns how long each member keeps a block. A silent one may keep it for ever.
 fn list_lifetimes(
     committee: &Committee,
     holdings: &BTreeMap<NodeIndex, Holdings>,
 ) -> BTreeMap<NodeIndex, u64> {
-    let stated_lifetimes = holdings.values().filter_map(Holdings::find_lifetime_ms);
-    let shortest_ms = stated_lifetimes.filter(|it| *it < PERMANENT_LIFETIME_MS).min().unwrap_or(0);
-    let get_lifetime_ms = |stated: &Holdings| stated.find_lifetime_ms().unwrap_or(shortest_ms);
     let nodes = committee.get_nodes().chain(holdings.keys().copied());
-    nodes.map(|node| (node, holdings.get(&node).map_or(PERMANENT_LIFETIME_MS, get_lifetime_ms))).collect()
+    nodes
+        .map(|node| (node, holdings.get(&node).map_or(PERMANENT_LIFETIME_MS, Holdings::get_lifetime_ms)))
+        .collect()
 }
 
 /// Returns the longest time for which more than half of the stake keeps a block.
@@ -162,7 +160,7 @@ fn has_outlived(stated: &Holdings, lifetime_ms: u64) -> bool {
 
 impl Subject {
     pub fn from_own_node(own_node: Option<NodeIndex>, holdings: &BTreeMap<NodeIndex, Holdings>) -> Self {
-        let lifetime_ms = own_node.and_then(|node| holdings.get(&node)?.find_lifetime_ms());
+        let lifetime_ms = own_node.and_then(|node| holdings.get(&node)).map(Holdings::get_lifetime_ms);
         Self { own_node, lifetime_ms: lifetime_ms.unwrap_or(0) }
     }
 }
@@ -230,8 +228,7 @@ pub(crate) fn compute_coverage(
                 add_ranges(&kept, |sum| &mut sum.keeper_count, 1);
             }
         }
-        // The `lifetime_ms` of an earlier release is only a guess, and may be the subject's own.
-        if stated.find_lifetime_ms().unwrap_or(0) >= subject.lifetime_ms {
+        if lifetime_ms >= subject.lifetime_ms {
             // An archive lacks what its node pruned before the archive was configured.
             let discarded = if is_permanent { &[][..] } else { &expired };
             let outdated = if has_outlived(stated, subject.lifetime_ms) { discarded } else { &[] };

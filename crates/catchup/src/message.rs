@@ -1,6 +1,5 @@
 //! The messages of state sync and backfill. No data in a reply is used without a certificate, a hash or a blocking set.
 
-use attestlog_types::holdings::BasicHoldings;
 use attestlog_types::state::StateManifest;
 use attestlog_types::{Certificate, DecodeError, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,17 +34,13 @@ pub enum SyncRequest {
     Anchor {
         max_height: u64,
     },
-    /// The form of `Holdings` that releases up to 0.2.0 send and answer.
-    BasicHoldings {
-        nonce: [u8; 32],
-    },
-    /// The hash of the peer's final block at `height`. Earlier releases drop this request.
+    /// The hash of the peer's final block at `height`.
     BlockHash {
         height: u64,
     },
-    /// The last height in the peer's archive, even if its log ends below that. Earlier releases drop this request.
+    /// The last height in the peer's archive, even if its log ends below that.
     ArchiveHeight,
-    /// Which blocks the peer holds, signed together with `nonce`. Earlier releases drop this request.
+    /// Which blocks the peer holds, signed together with `nonce`.
     Holdings {
         nonce: [u8; 32],
     },
@@ -58,7 +53,6 @@ impl SyncRequest {
             Self::Head
             | Self::Manifest { .. }
             | Self::Holdings { .. }
-            | Self::BasicHoldings { .. }
             | Self::BlockHash { .. }
             | Self::ArchiveHeight => Priority::Urgent,
             Self::Blocks { is_backfill: true, .. } => Priority::Background,
@@ -81,7 +75,6 @@ pub enum SyncReply {
         blocks: Vec<Bytes>,
         certificates: Vec<Certificate>,
     },
-    BasicHoldings(Box<HoldingStatement<BasicHoldings>>),
     /// The peer does not hold the data: not yet, or no longer.
     Unavailable,
     BlockHash(Hash),
@@ -94,7 +87,7 @@ pub enum SyncMessage {
     Request(SyncRequest),
     /// It repeats the request instead of an id, so a reply to an earlier process cannot look like a lie.
     Reply(SyncRequest, SyncReply),
-    /// A reply of that many bytes follows. Earlier releases drop this message.
+    /// A reply of that many bytes follows.
     Announcement(SyncRequest, u32),
 }
 

@@ -13,9 +13,6 @@ use attestlog_types::{Committee, NodeIndex, PublicKey, Role, SigningKey};
 
 use crate::coverage::{Coverage, Subject, compute_coverage, extend_current_holdings};
 
-/// A node of an earlier release does not state its `retention`, which may be longer than any other.
-const UNSTATED_LIFETIME_MS: u64 = PERMANENT_LIFETIME_MS - 1;
-
 /// From the node's status.
 pub struct MemberHealth {
     pub is_ready: bool,
@@ -43,8 +40,7 @@ impl HoldingsSurvey {
         current_timestamp_us: u64,
     ) -> Self {
         extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
-        let get_lifetime_ms = |stated: &Holdings| stated.find_lifetime_ms().unwrap_or(UNSTATED_LIFETIME_MS);
-        let lifetimes_ms = holdings.iter().map(|(node, stated)| (*node, get_lifetime_ms(stated))).collect();
+        let lifetimes_ms = holdings.iter().map(|(node, stated)| (*node, stated.get_lifetime_ms())).collect();
         Self { holdings, last_height, lifetimes_ms, is_own_gap_safe: false }
     }
 
@@ -87,12 +83,7 @@ impl HoldingsSurvey {
                 // Without an observer, the range grows as the others prune, so a narrower consent would never suffice.
                 let has_observer = coverage.last().is_some_and(|(_, it)| it.has_observer());
                 let last_height = if has_observer { *last.end() } else { self.last_height };
-                let advice = if lifetime_ms == UNSTATED_LIFETIME_MS {
-                    "upgrade it so that it states its retention, "
-                } else {
-                    ""
-                };
-                return Err(describe_dependency(&member.name, advice, *first.start()..=last_height));
+                return Err(describe_dependency(&member.name, *first.start()..=last_height));
             }
         }
         Ok(())
@@ -116,10 +107,10 @@ fn list_kept_ranges(stated: &Holdings, lifetime_ms: u64, last_height: u64) -> Ve
     subtract_ranges(kept, [0..=0, last_height + 1..=u64::MAX])
 }
 
-fn describe_dependency(name: &str, advice: &str, heights: RangeInclusive<u64>) -> String {
+fn describe_dependency(name: &str, heights: RangeInclusive<u64>) -> String {
     let (first, last) = heights.into_inner();
     format!(
-        "heights {first} to {last} are not safe without {name}; {advice}keep it running until the next epoch's observers \
+        "heights {first} to {last} are not safe without {name}; keep it running until the next epoch's observers \
          have backfilled them, or give them up with `attestlog accept-loss --force --heights {first}-{last}`, \
          and after the change delete each accepted-losses.toml, or only that entry if it has others, so that wipes \
          wait for those heights again"
@@ -257,23 +248,6 @@ mod tests {
     }
 
     #[test]
-    fn earlier_release_with_a_retention_replaces_no_keeper() {
-        let keep_from = |height| Some(Holdings { lifetime_ms: Some(700), ..hold_from(height, Some(0)) });
-        for holdings in [hold_from(41, Some(60)), hold_from(1, Some(0))] {
-            let earlier_release = Holdings { lifetime_ms: None, ..holdings };
-            let mut edits = Vec::from_iter((0..5).map(|node| (node, Some(earlier_release.clone()))));
-            edits.extend([(5, keep_from(1)), (6, keep_from(90))]);
-            let message = check_change(&[5], 0, &edits).unwrap_err();
-            assert!(
-                message.starts_with("heights 1 to 89 ") && message.contains("accepted-losses.toml"),
-                "{message}"
-            );
-            edits.push((6, keep_from(1)));
-            assert_eq!(check_change(&[5], 0, &edits), Ok(()));
-        }
-    }
-
-    #[test]
     fn new_observers_must_hold_what_the_leaving_ones_keep() {
         let backfill_to = |node, first_height| (node, Some(hold_from(first_height, None)));
         let message = check_change(&LEAVING, 2, &[backfill_to(7, 1), backfill_to(8, 51)]).unwrap_err();
@@ -307,11 +281,14 @@ mod tests {
         let before_first_block = Holdings::default();
         let unreadable = Holdings { unreadable_ranges: vec![1..=60], ..hold_from(61, None) };
         let unconfirmed = Holdings { unconfirmed_ranges: vec![1..=60], ..hold_from(61, None) };
-        let earlier_release = Holdings { lifetime_ms: None, ..hold_from(1, Some(0)) };
-        for keeper in [before_first_block, unreadable, unconfirmed, earlier_release] {
+        for keeper in [before_first_block, unreadable, unconfirmed] {
             // The other observer lacks the oldest blocks.
             let edits = [(5, Some(keeper)), (6, Some(hold_from(61, None)))];
-            assert!(check_change(&[5], 0, &edits).unwrap_err().starts_with("heights 1 to 60 "));
+            let message = check_change(&[5], 0, &edits).unwrap_err();
+            assert!(
+                message.starts_with("heights 1 to 60 ") && message.contains("accepted-losses.toml"),
+                "{message}"
+            );
         }
     }
 

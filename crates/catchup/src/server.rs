@@ -1,10 +1,9 @@
 //! Answers a peer's request. A node need not be ready for that, because the peer verifies everything.
 
 use attestlog_replica::{Replica, Requester};
-use attestlog_types::holdings::BasicHoldings;
+use attestlog_types::holdings::Holdings;
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Certificate, Header, NodeIndex};
-use borsh::BorshSerialize;
 use bytes::Bytes;
 
 use crate::archive_server::answer_from_archive;
@@ -20,7 +19,7 @@ const CERTIFICATE_INTERVAL_BLOCKS: u64 = 64;
 pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest, now_us: u64) -> SyncReply {
     // The blocks of a node that has seen a fork may be those of a replaced log, whose heights say nothing.
     let is_forked = replica.chain.get_reader().get_fork_height().is_some();
-    if is_forked && !matches!(request, SyncRequest::Holdings { .. } | SyncRequest::BasicHoldings { .. }) {
+    if is_forked && !matches!(request, SyncRequest::Holdings { .. }) {
         return SyncReply::Unavailable;
     }
     match answer_from_log(replica, peer, request, now_us) {
@@ -53,10 +52,6 @@ fn answer_from_log(replica: &Replica, peer: NodeIndex, request: &SyncRequest, no
             let holdings = replica.chain.get_reader().read_holdings();
             return SyncReply::Holdings(sign_holdings(replica, nonce, holdings));
         }
-        SyncRequest::BasicHoldings { nonce } => {
-            let holdings = BasicHoldings(replica.chain.get_reader().read_holdings());
-            return SyncReply::BasicHoldings(sign_holdings(replica, nonce, holdings));
-        }
     };
     match replica.answer_query_from(Requester::Peer(peer), &query, now_us).map(|reply| reply.answer) {
         Ok(Answer::Finality(proof)) => {
@@ -70,11 +65,7 @@ fn answer_from_log(replica: &Replica, peer: NodeIndex, request: &SyncRequest, no
     }
 }
 
-fn sign_holdings<H: BorshSerialize>(
-    replica: &Replica,
-    nonce: [u8; 32],
-    holdings: H,
-) -> Box<HoldingStatement<H>> {
+fn sign_holdings(replica: &Replica, nonce: [u8; 32], holdings: Holdings) -> Box<HoldingStatement> {
     let membership = replica.get_membership();
     Box::new(HoldingStatement::sign(&membership.roster.nodes, &membership.key, nonce, holdings))
 }

@@ -1,6 +1,6 @@
 //! Signed statements of which blocks a node holds, and the periodic requests for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use attestlog_types::holdings::Holdings;
@@ -20,24 +20,21 @@ const URGENT_RATE_FACTOR: u64 = 10;
 const VALID_INTERVAL_COUNT: u64 = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HoldingStatement<H = Holdings> {
-    pub holdings: H,
+pub struct HoldingStatement {
+    pub holdings: Holdings,
     signature: Signature,
 }
 
-impl<H: BorshSerialize> HoldingStatement<H> {
+impl HoldingStatement {
     /// `committee` is `Roster::nodes`, so that the statement also counts for a peer in another epoch.
-    pub fn sign(committee: &Committee, key: &SigningKey, nonce: [u8; 32], holdings: H) -> Self {
+    pub fn sign(committee: &Committee, key: &SigningKey, nonce: [u8; 32], holdings: Holdings) -> Self {
         let signature = committee.sign_value(key, &STATEMENT_DOMAIN, &(nonce, &holdings));
         Self { holdings, signature }
     }
 
-    fn verify_holdings(self, committee: &Committee, signer: NodeIndex, nonce: [u8; 32]) -> Option<Holdings>
-    where
-        H: Into<Holdings>,
-    {
+    fn verify_holdings(self, committee: &Committee, signer: NodeIndex, nonce: [u8; 32]) -> Option<Holdings> {
         committee.verify_value(signer, &STATEMENT_DOMAIN, &(nonce, &self.holdings), &self.signature).ok()?;
-        Some(self.holdings.into()).filter(Holdings::is_well_formed)
+        Some(self.holdings).filter(Holdings::is_well_formed)
     }
 }
 
@@ -50,8 +47,6 @@ pub(crate) struct StatementPoll {
     /// An unanswered request is repeated with its nonce, so that a reply may take longer than a round.
     open_requests: BTreeMap<NodeIndex, ([u8; 32], u64)>,
     statements: BTreeMap<NodeIndex, (Holdings, u64)>,
-    /// The peers that have answered `SyncRequest::Holdings` since they connected. The others may be of an earlier release.
-    upgraded_peers: BTreeSet<NodeIndex>,
 }
 
 impl StatementPoll {
@@ -62,7 +57,6 @@ impl StatementPoll {
             last_round_us: None,
             open_requests: BTreeMap::new(),
             statements: BTreeMap::new(),
-            upgraded_peers: BTreeSet::new(),
         }
     }
 
@@ -117,12 +111,7 @@ impl StatementPoll {
             // Each peer's nonce is a one-way function of `self.nonce`, so that no peer can derive a later one.
             let request = (NONCE_DOMAIN.hash_value(&(self.nonce, to)).0, now_us + self.get_validity_us());
             let (nonce, _) = *self.open_requests.entry(to).or_insert(request);
-            let is_basic = self.statements.get(&to).is_some_and(|(stated, _)| stated.lifetime_ms.is_none());
             outputs.push(Output::Request { to, request: SyncRequest::Holdings { nonce } });
-            // A peer of an earlier release is silent so far. One that answers both closes the request with the first.
-            if is_basic || (nonce != request.0 && !self.upgraded_peers.contains(&to)) {
-                outputs.push(Output::Request { to, request: SyncRequest::BasicHoldings { nonce } });
-            }
         }
         now_us + interval_us
     }
@@ -137,14 +126,8 @@ impl StatementPoll {
     ) -> bool {
         let request = self.open_requests.get(&peer).filter(|(open_nonce, _)| *open_nonce == nonce);
         let Some(&(_, expiry_us)) = request else { return false };
-        let holdings = match reply {
-            SyncReply::Holdings(statement) => {
-                self.upgraded_peers.insert(peer);
-                statement.verify_holdings(committee, peer, nonce)
-            }
-            SyncReply::BasicHoldings(statement) => statement.verify_holdings(committee, peer, nonce),
-            _ => return false,
-        };
+        let SyncReply::Holdings(statement) = reply else { return false };
+        let holdings = statement.verify_holdings(committee, peer, nonce);
         // An invalid statement also closes the request, so that a peer gets one signature check in each round.
         self.open_requests.remove(&peer);
         holdings.map(|holdings| self.statements.insert(peer, (holdings, expiry_us))).is_some()
@@ -153,6 +136,5 @@ impl StatementPoll {
     /// The peer may return with an empty disk.
     pub fn record_disconnection(&mut self, peer: NodeIndex) {
         self.statements.remove(&peer);
-        self.upgraded_peers.remove(&peer);
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_types::health::{HealthProblem, ProblemKind, describe_clock_offset};
-use attestlog_types::protocol_version::STEP_BUDGET_VERSION;
 use attestlog_types::{Committee, Genesis, NodeIndex};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -46,10 +45,8 @@ pub enum ClockMessage {
     /// `sent_us` is on the sender's boot clock, and the reply repeats it.
     Request { sent_us: u64 },
     /// `time_us` is `None` if the sender has no anchor. `exceeds_budget` says that `wall_us` is further ahead of its
-    /// anchor than it may step.
-    Reply { sent_us: u64, time_us: Option<u64>, wall_us: u64, exceeds_budget: bool },
-    /// Replaces `Reply` from `STEP_BUDGET_VERSION` on. `spent_step_budget_us` includes any step that `time_us` announces.
-    BudgetReply {
+    /// anchor than it may step. `spent_step_budget_us` includes any step that `time_us` announces.
+    Reply {
         sent_us: u64,
         time_us: Option<u64>,
         wall_us: u64,
@@ -177,14 +174,9 @@ impl NodeClock {
         message: ClockMessage,
         now: MachineTime,
     ) -> Option<ClockMessage> {
-        let spent_step_budget_us = match message {
-            ClockMessage::BudgetReply { spent_step_budget_us, .. } => spent_step_budget_us,
-            _ => 0,
-        };
         match message {
             ClockMessage::Request { sent_us } => Some(self.create_reply(sent_us, now)),
-            ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget }
-            | ClockMessage::BudgetReply { sent_us, time_us, wall_us, exceeds_budget, .. } => {
+            ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget, spent_step_budget_us } => {
                 let is_latest = self.readings.get(&from).is_none_or(|reading| reading.sent_us <= sent_us);
                 if self.committee.is_verifier(from) && sent_us <= now.boot_us && is_latest {
                     let create_range = |time_us| OffsetRange::from_reply(time_us, sent_us, now.boot_us);
@@ -262,13 +254,10 @@ impl NodeClock {
         let time_us = offset_us.map(|offset_us| now.boot_us.saturating_add_signed(offset_us));
         let exceeds_budget = self.is_anchored && now.get_wall_offset_us() > self.get_max_offset_us();
         let wall_us = now.wall_us;
-        if self.committee.get_config().protocol_version < STEP_BUDGET_VERSION {
-            return ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget };
-        }
         let announced_step_us =
             self.stepped_offset_us.map_or(0, |offset_us| offset_us - self.offset_us).max(0);
         let spent_step_budget_us = (self.max_step_us - self.step_budget_us + announced_step_us) as u64;
-        ClockMessage::BudgetReply { sent_us, time_us, wall_us, exceeds_budget, spent_step_budget_us }
+        ClockMessage::Reply { sent_us, time_us, wall_us, exceeds_budget, spent_step_budget_us }
     }
 
     /// Whether the anchor and the median that it would step to are both before the last block, as after a cold start of

@@ -9,7 +9,6 @@ use attestlog_api::scheduling::find_party;
 use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{AccountsProof, LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::freshness_proof::FreshnessProof;
 use attestlog_types::health::{HealthProblem, NodeSummary, ProblemKind};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{Currency, CurrencySource, Genesis, Header, NodeIndex, TransferId};
@@ -165,14 +164,8 @@ impl VerifiedReads {
                 return Err(QueryError::Invalid("only nodes answer the steps of a renewal".into()));
             }
             Query::Readiness => return Err(QueryError::Invalid("only nodes take part in an epoch".into())),
-            Query::Holdings | Query::BasicHoldings => {
+            Query::Holdings => {
                 return Err(QueryError::Invalid("only nodes hold blocks".into()));
-            }
-            // A node of an earlier release would close the connection.
-            Query::FreshnessProof { .. } if !FreshnessProof::is_supported(&reader.get_committee()) => {
-                return Err(QueryError::Unavailable(
-                    "a signed freshness round needs protocol version 3".into(),
-                ));
             }
             Query::FreshnessProof { nonce } => Answer::FreshnessProof(reader.prove_freshness(nonce).await?),
             Query::CommitHeight | Query::CommitStatement { .. } => {

@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 
 pub(crate) use binary::decode_operations;
 use fields::{Kind, OperationFields};
-pub(crate) use headers::{CompatiblePackage, FirstPackageHint, KeyHeader, NamespaceHeader};
+pub(crate) use headers::{CompatiblePackage, KeyHeader, NamespaceHeader};
 use headers::{KEY_HEADER, refuse_key_header};
 use schema::{AnyOperation, Transfer};
 
@@ -40,13 +40,7 @@ impl JsonRequest for TransferRequest {
 }
 
 impl TransferRequest {
-    pub fn into_operations(
-        self,
-        grant: &TokenGrant,
-        header: KeyHeader,
-        hint: FirstPackageHint,
-    ) -> Result<ParsedOperations, Problem> {
-        hint.check_body(|| self.transfers.iter().all(OperationFields::has_first_package_fields))?;
+    pub fn into_operations(self, grant: &TokenGrant, header: KeyHeader) -> Result<ParsedOperations, Problem> {
         let converter = Converter::new("transfers", Some(Kind::Transfer), grant, header)?;
         converter.convert_items(&self.transfers)
     }
@@ -264,11 +258,9 @@ impl JsonRequest for EnvelopeRequest {
 }
 
 impl EnvelopeRequest {
-    pub fn into_envelope(self, hint: FirstPackageHint) -> Result<Envelope, Problem> {
-        let envelope = Envelope::decode_without_key_checks(self.envelope.0.into())
-            .map_err(|error| Problem::unprocessable(error.to_string()).with_field("envelope"))?;
-        hint.check_body(|| envelope.get_operations().iter().all(Operation::fits_format_1))?;
-        Ok(envelope)
+    pub fn into_envelope(self) -> Result<Envelope, Problem> {
+        Envelope::decode_without_key_checks(self.envelope.0.into())
+            .map_err(|error| Problem::unprocessable(error.to_string()).with_field("envelope"))
     }
 }
 

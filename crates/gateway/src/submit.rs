@@ -29,8 +29,8 @@ use crate::GatewayHealth;
 use crate::metrics::Metrics;
 use crate::permissions::check_permissions;
 use crate::request::{
-    EnvelopeRequest, FirstPackageHint, KeyHeader, OperationRequest, ParsedOperations, TransferRequest,
-    can_disclose, check_receipt_count,
+    EnvelopeRequest, KeyHeader, OperationRequest, ParsedOperations, TransferRequest, can_disclose,
+    check_receipt_count,
 };
 use admission::{Admission, RequestOutcomes};
 
@@ -110,8 +110,7 @@ fn check_encoded_currencies(operations: &[Operation], allow_currency: bool) -> R
     if allow_currency {
         return Ok(());
     }
-    let consent =
-        "add allow_currency=true to the query, which the client packages after 0.2.0 do for their option";
+    let consent = "add allow_currency=true to the query, which the client packages do for their option";
     check_currencies(operations, &[], consent).map_err(|error| Problem::unprocessable(error.0))
 }
 
@@ -130,11 +129,10 @@ async fn submit_transfers(
     State(SubmitState(state)): State<SubmitState>,
     QueryParameters(parameters): QueryParameters<SubmitParameters>,
     key: KeyHeader,
-    hint: FirstPackageHint,
     body: RequestBody,
 ) -> Result<Response, Problem> {
     let parser_grant = grant.clone();
-    let convert = move |request: TransferRequest| request.into_operations(&parser_grant, key, hint);
+    let convert = move |request: TransferRequest| request.into_operations(&parser_grant, key);
     let operations = body.parse_json(convert).await?;
     state.sign_and_submit(grant, operations, parameters).await
 }
@@ -165,13 +163,12 @@ async fn submit_envelope(
         EnvelopeParameters,
     >,
     key: KeyHeader,
-    hint: FirstPackageHint,
     body: RequestBody,
 ) -> Result<Response, Problem> {
     key.check_absence()?;
     let parameters = SubmitParameters { receipts, known_epoch };
     let with_receipts = parameters.receipts.unwrap_or(true);
-    let envelope = body.parse_json(move |request: EnvelopeRequest| request.into_envelope(hint)).await?;
+    let envelope = body.parse_json(EnvelopeRequest::into_envelope).await?;
     let operations = envelope.get_operations().to_vec();
     check_encoded_currencies(&operations, allow_currency)?;
     let submission = state.relay_envelope(grant.origin, state.submitter.clone(), envelope);

@@ -129,7 +129,6 @@ impl Replica {
             | Query::Status
             | Query::Reports
             | Query::Holdings
-            | Query::BasicHoldings
             | Query::Readiness
             | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));

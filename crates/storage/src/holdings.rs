@@ -42,11 +42,9 @@ impl HistoryPolicy {
         (self.archive, self.archived_ranges) = (Some(archive), confirmed_ranges);
     }
 
-    fn get_lifetime_ms(&self) -> u64 {
-        let max_age = self.max_age.filter(|_| self.archive.is_none());
-        max_age.map_or(PERMANENT_LIFETIME_MS, |age| {
-            age.as_millis().min((PERMANENT_LIFETIME_MS - 1).into()) as u64
-        })
+    fn find_lifetime_ms(&self) -> Option<u64> {
+        let max_age = self.max_age.filter(|_| self.archive.is_none())?;
+        Some(max_age.as_millis().min((PERMANENT_LIFETIME_MS - 1).into()) as u64)
     }
 }
 
@@ -137,7 +135,7 @@ impl LogReader {
             accepted_losses: limit_ranges(state.policy.accepted_losses.clone()),
             has_retention: expiry_us.is_some(),
             expired_height: state.pruned_height,
-            lifetime_ms: Some(state.policy.get_lifetime_ms()),
+            lifetime_ms: state.policy.find_lifetime_ms(),
             unconfirmed_ranges: limit_ranges(state.list_unconfirmed_ranges()),
             unreadable_ranges: Vec::new(),
             awaited_ranges: limit_ranges(awaited_ranges),

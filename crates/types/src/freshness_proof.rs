@@ -63,11 +63,6 @@ pub struct FreshnessProof {
 }
 
 impl FreshnessProof {
-    /// In an earlier epoch, a node may run a release that has no such statements.
-    pub fn is_supported(committee: &Committee) -> bool {
-        committee.get_config().protocol_version >= crate::protocol_version::SIGNED_FRESHNESS_VERSION
-    }
-
     pub fn compute_challenge(nonces: &[[u8; 16]]) -> Hash {
         CHALLENGE_DOMAIN.hash_value(nonces)
     }

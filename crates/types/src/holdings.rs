@@ -1,6 +1,5 @@
 //! Which final blocks a node stores, as it tells its peers and clients.
 
-use std::io::{Read, Write};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,9 +8,7 @@ use crate::NodeIndex;
 
 /// The most ranges in each list of [`Holdings`].
 pub const MAX_HOLDING_RANGES: usize = 256;
-/// A binary whose latest protocol version is lower knows only [`BasicHoldings`].
-pub const HOLDINGS_VERSION: u16 = 3;
-/// The `lifetime_ms` of a node that never discards a block.
+/// The result of [`Holdings::get_lifetime_ms`] for a node that never discards a block.
 pub const PERMANENT_LIFETIME_MS: u64 = 1 << 62;
 
 /// Each list ascends, and its ranges are disjoint.
@@ -30,7 +27,7 @@ pub struct Holdings {
     pub has_retention: bool,
     /// The blocks up to this height are older than the node's retention, whether or not it has pruned them yet.
     pub expired_height: u64,
-    /// How long the node keeps a block, in its log or its archive. `None` if this came as [`BasicHoldings`].
+    /// How long the node keeps a block, in its log or its archive. `None` if it never discards one.
     pub lifetime_ms: Option<u64>,
     /// The heights that the node stores below a gap, and hides until they are confirmed.
     pub unconfirmed_ranges: Vec<RangeInclusive<u64>>,
@@ -58,66 +55,18 @@ pub struct LogStart {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StatedLog {
     pub final_timestamp_us: u64,
-    /// The end of the latest recovery that the log has passed.
-    pub recovery_us: Option<u64>,
     pub start: Option<LogStart>,
 }
 
 impl From<&Holdings> for StatedLog {
     fn from(holdings: &Holdings) -> Self {
-        let Holdings { final_timestamp_us, log_start, .. } = *holdings;
-        let mut ends_us = holdings.replaced_times_us.iter().map(|times_us| *times_us.end());
-        Self {
-            final_timestamp_us,
-            recovery_us: ends_us.rfind(|end_us| *end_us < final_timestamp_us),
-            start: log_start,
-        }
-    }
-}
-
-/// Encodes only the fields up to `expired_height`, as releases up to 0.2.0 do.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BasicHoldings(pub Holdings);
-
-impl BorshSerialize for BasicHoldings {
-    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        let Self(it) = self;
-        let ranges = (&it.held_ranges, &it.archived_ranges, &it.accepted_losses);
-        (it.durable_height, it.final_timestamp_us, ranges, it.has_retention, it.expired_height)
-            .serialize(writer)
-    }
-}
-
-impl BorshDeserialize for BasicHoldings {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (durable_height, final_timestamp_us, ranges, has_retention, expired_height) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let (held_ranges, archived_ranges, accepted_losses) = ranges;
-        Ok(Self(Holdings {
-            durable_height,
-            final_timestamp_us,
-            held_ranges,
-            archived_ranges,
-            accepted_losses,
-            has_retention,
-            expired_height,
-            ..Holdings::default()
-        }))
-    }
-}
-
-impl From<BasicHoldings> for Holdings {
-    fn from(basic: BasicHoldings) -> Self {
-        basic.0
+        Self { final_timestamp_us: holdings.final_timestamp_us, start: holdings.log_start }
     }
 }
 
 impl Holdings {
-    /// Returns `lifetime_ms`, or what the other fields imply about it.
-    pub fn find_lifetime_ms(&self) -> Option<u64> {
-        let is_permanent =
-            (!self.has_retention && self.expired_height == 0) || !self.archived_ranges.is_empty();
-        self.lifetime_ms.or(is_permanent.then_some(PERMANENT_LIFETIME_MS))
+    pub fn get_lifetime_ms(&self) -> u64 {
+        self.lifetime_ms.unwrap_or(PERMANENT_LIFETIME_MS)
     }
 
     /// Returns the oldest held height, unless that is 1 or the node expects older blocks.
@@ -195,17 +144,6 @@ mod tests {
         };
         assert_eq!(holdings.list_lacked_ranges(), [11..=29, 40..=49, 60..=89]);
         assert_eq!(Holdings::default().list_lacked_ranges(), []);
-    }
-
-    #[test]
-    fn basic_holdings_have_the_encoding_of_earlier_releases() {
-        type Ranges = Vec<RangeInclusive<u64>>;
-        let basic = Holdings { durable_height: 9, accepted_losses: vec![1..=2], ..Holdings::default() };
-        let holdings = Holdings { lifetime_ms: Some(90), unconfirmed_ranges: vec![3..=4], ..basic.clone() };
-        let bytes = borsh::to_vec(&BasicHoldings(holdings)).unwrap();
-        let fields: (u64, u64, Ranges, Ranges, Ranges, bool, u64) = borsh::from_slice(&bytes).unwrap();
-        assert_eq!(fields, (9, 0, vec![], vec![], vec![1..=2], false, 0));
-        assert_eq!(borsh::from_slice::<BasicHoldings>(&bytes).unwrap().0, basic);
     }
 
     #[test]

@@ -98,7 +98,7 @@ struct ReplyBody<'a> {
 
 #[derive(Deserialize)]
 struct StatusReply {
-    /// A gateway of release 0.1.0, the baseline of comparisons, has none.
+    /// Absent until the gateway knows the cluster's time.
     time: Option<String>,
 }
 

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use attestlog_storage::StorageError;
-use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings, has_overlap};
+use attestlog_types::holdings::has_overlap;
+use attestlog_types::protocol_version::RECORDED_RECOVERIES_VERSION;
 use attestlog_types::{Committee, Hash, Header, NodeIndex};
 
 use super::Resources;
@@ -152,7 +153,7 @@ impl BlockConfirmer {
 
     /// No link can cross a lost range, and too few verifiers may hold the blocks below it. Only a recovery or retired
     /// keys can have put those into another log, so they are confirmed once both are ruled out. The operator's
-    /// acceptance of the loss stands in for what retired keys and peers of an earlier release leave open.
+    /// acceptance of the loss stands in for what retired keys and unrecorded recoveries leave open.
     fn confirm_unreplaced_block(
         &self,
         resources: &Resources,
@@ -190,20 +191,17 @@ impl BlockConfirmer {
                 Err(StorageError::InvalidArgument(message))
             };
         }
-        let has_quorum = |is_counted: fn(&Holdings) -> bool| {
-            let peers = guard.iter_holdings().filter(|(_, stated)| is_counted(stated)).map(|(peer, _)| peer);
-            committee.is_quorum(peers.chain([resources.replica.node]).map(|it| committee.get_stake(it)).sum())
-        };
+        let stating_nodes = guard.iter_holdings().map(|(peer, _)| peer).chain([resources.replica.node]);
+        let has_quorum = committee.is_quorum(stating_nodes.map(|node| committee.get_stake(node)).sum());
         let child_height = poll.height + 1;
-        // Release 0.2.0 recorded no recovery, and can run no such epoch.
         let are_recoveries_recorded = (membership.epochs.find_committee(header.epoch))
-            .is_ok_and(|it| it.get_config().protocol_version >= HOLDINGS_VERSION);
+            .is_ok_and(|it| it.get_config().protocol_version >= RECORDED_RECOVERIES_VERSION);
         // A holder of the child gives the backfill a proof.
-        let is_ruled_out = has_quorum(|stated| stated.lifetime_ms.is_some())
-            && guard.list_holders(&(child_height..=child_height)).is_empty()
+        let is_ruled_out = guard.list_holders(&(child_height..=child_height)).is_empty()
             && membership.epochs.check_certifying_keys(&header).is_ok()
             && are_recoveries_recorded;
-        let is_confirmed = (is_ruled_out || (is_accepted(child_height) && has_quorum(|_| true)))
+        let is_confirmed = has_quorum
+            && (is_ruled_out || is_accepted(child_height))
             && poll.answers.values().flatten().all(|hash| *hash == poll.hash);
         if !is_confirmed {
             return Ok(());

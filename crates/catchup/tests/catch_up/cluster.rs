@@ -36,8 +36,6 @@ pub struct Cluster {
     pub active_chunk_count: u64,
     /// Without the periodic requests for holdings.
     pub sent_requests: Vec<(NodeIndex, SyncRequest)>,
-    /// Whether the peers answer only `SyncRequest::BasicHoldings`.
-    pub has_earlier_peers: bool,
     pub is_state_installed: bool,
     pub is_history_checked: bool,
     pub fork_height: Option<u64>,
@@ -77,7 +75,6 @@ impl Cluster {
             blocks: Vec::new(),
             active_chunk_count: CHUNK_COUNT,
             sent_requests: Vec::new(),
-            has_earlier_peers: false,
             is_state_installed: false,
             is_history_checked: false,
             fork_height: None,
@@ -205,13 +202,7 @@ impl Cluster {
     fn perform_output(&mut self, output: Output) {
         match output {
             Output::Request { to, request } => {
-                // To the filter, a peer of this release has one request for its holdings.
-                if matches!(request, SyncRequest::BasicHoldings { .. }) != self.has_earlier_peers
-                    && matches!(request, SyncRequest::Holdings { .. } | SyncRequest::BasicHoldings { .. })
-                {
-                    return;
-                }
-                if !matches!(request, SyncRequest::Holdings { .. } | SyncRequest::BasicHoldings { .. }) {
+                if !matches!(request, SyncRequest::Holdings { .. }) {
                     self.sent_requests.push((to, request));
                 }
                 let reply = answer_request(&self.nodes[usize::from(to)].replica, 0, &request, self.now_us);

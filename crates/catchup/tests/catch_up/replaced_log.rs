@@ -371,9 +371,9 @@ fn blocks_that_an_earlier_release_could_have_replaced_are_not_confirmed_by_thems
 }
 
 #[test]
-fn peers_of_an_earlier_release_confirm_old_blocks_only_with_an_accepted_loss() {
+fn blocks_of_protocol_version_2_are_confirmed_only_with_an_accepted_loss() {
     let mut cluster = Cluster::new(8, 100);
-    (cluster.has_earlier_peers, cluster.filter) = (true, lose_heights(1..=50));
+    cluster.filter = lose_heights(1..=50);
     cluster.sync_state();
     cluster.run_for(5 * SECOND_US);
     assert_hides_old_blocks(&cluster, cluster.get_first_operation(6).id);

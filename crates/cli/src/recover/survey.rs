@@ -149,9 +149,9 @@ impl<'a> Survey<'a> {
             if let Some(Some(height)) = archive_heights.get(&node) {
                 self.archive_heights.insert(name, *height);
             } else {
-                self.errors.entry(name).or_insert(anyhow!(
-                    "it does not report its archive, because that is unreadable or its binary is of an earlier release"
-                ));
+                self.errors
+                    .entry(name)
+                    .or_insert(anyhow!("it does not report its archive, because that is unreadable"));
             }
         }
     }

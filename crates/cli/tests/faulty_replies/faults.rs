@@ -112,7 +112,6 @@ fn omit_content(answer: &mut Answer) {
         Answer::RenewalSignature { .. }
         | Answer::Status(_)
         | Answer::Holdings(_)
-        | Answer::BasicHoldings(_)
         | Answer::Readiness(_)
         | Answer::Traces(_) => {}
     }

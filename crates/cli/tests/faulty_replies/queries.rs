@@ -21,6 +21,9 @@ pub enum Handling {
     Refused,
 }
 
+/// No query has it any more.
+const RETIRED_TAG: u8 = 9;
+
 pub fn get_kind(query: &Query) -> u8 {
     encode_frame(query)[0]
 }
@@ -29,7 +32,8 @@ pub fn get_kind(query: &Query) -> u8 {
 pub fn list_kinds() -> Vec<Query> {
     let decode_query = |tag| Query::deserialize(&mut &[&[tag][..], &[0; 256]].concat()[..]).ok();
     let kinds = Vec::from_iter((0..=u8::MAX).filter_map(decode_query));
-    assert_eq!(usize::from(get_kind(kinds.last().unwrap())) + 1, kinds.len());
+    let used_tags = (0..=get_kind(kinds.last().unwrap())).filter(|tag| *tag != RETIRED_TAG);
+    assert_eq!(Vec::from_iter(kinds.iter().map(get_kind)), Vec::from_iter(used_tags));
     kinds
 }
 
@@ -85,7 +89,6 @@ pub fn classify_kind(kind: &Query, scenario: &Scenario) -> Handling {
         Query::StateManifest { .. }
         | Query::StateChunk { .. }
         | Query::Holdings
-        | Query::BasicHoldings
         | Query::CommitHeight
         | Query::CommitStatement { .. }
         | Query::Readiness
@@ -123,7 +126,6 @@ pub fn change_subject(query: &Query) -> Query {
         Query::Status
         | Query::Reports
         | Query::Holdings
-        | Query::BasicHoldings
         | Query::CommitHeight
         | Query::Readiness
         | Query::Traces { .. } => {}

@@ -59,8 +59,6 @@ impl Scenario {
         let old_epoch = cluster.lock_chain().copy_log();
         cluster.lock_chain().end_epoch(|config| {
             config.nodes[usize::from(MAJORITY[1])].stake += 1;
-            // So that withholding this epoch would also spare a server the signed freshness round.
-            config.protocol_version = attestlog_types::protocol_version::SIGNED_FRESHNESS_VERSION;
         });
         cluster.commit_operations(vec![create_transfer(2)]);
         let old_state = cluster.lock_chain().copy_log();

@@ -54,7 +54,7 @@ impl SharedRequest for AccountRequest {
         let bound = server.fetch_height_bound(min_height, self.is_fresh).await?;
         let query = Query::Accounts { ids: ids.clone(), certificate: None };
         let Answer::Accounts { proof, finality: Some(mut finality) } =
-            server.send_query(bound.min_height, bound.needs_round, query).await?
+            server.send_query(bound.min_height, false, query).await?
         else {
             return Err(ServerError::new_mismatch());
         };

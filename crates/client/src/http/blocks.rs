@@ -31,7 +31,7 @@ impl Server {
     ) -> Result<Header, ServerError> {
         let bound = self.fetch_height_bound(min_height, is_fresh).await?;
         let Answer::Finality(mut proof) =
-            self.send_query(bound.min_height, bound.needs_round, Query::Finality(selector)).await?
+            self.send_query(bound.min_height, false, Query::Finality(selector)).await?
         else {
             return Err(ServerError::new_mismatch());
         };

@@ -1,7 +1,7 @@
 //! Checks that a server's answer reflects every earlier receipt, by the signatures of a quorum.
 
 use attestlog_types::epoch::SignedClaim;
-use attestlog_types::freshness_proof::{FreshBound, FreshnessProof};
+use attestlog_types::freshness_proof::FreshBound;
 use attestlog_types::wire::{Answer, Query};
 use attestlog_types::{FinalityProof, Header};
 
@@ -19,8 +19,6 @@ pub(super) struct HeightBound {
     min_timestamp_us: u64,
     /// The epoch whose quorum has signed `min_height`, for a fresh read.
     fresh_epoch: Option<u64>,
-    /// Whether the server must run an unsigned round instead.
-    pub needs_round: bool,
 }
 
 impl Server {
@@ -31,30 +29,15 @@ impl Server {
         is_fresh: bool,
     ) -> Result<HeightBound, ServerError> {
         if !is_fresh {
-            return Ok(HeightBound {
-                min_height,
-                min_timestamp_us: 0,
-                fresh_epoch: None,
-                needs_round: false,
-            });
+            return Ok(HeightBound { min_height, min_timestamp_us: 0, fresh_epoch: None });
         }
-        let result = match self.fetch_signed_bound(min_height).await {
+        match self.fetch_signed_bound(min_height).await {
             // The query is valid, so another server or a later attempt may answer it.
             Err(error @ ServerError::Refused { status: 400, .. }) => Err(ServerError::Inconclusive(format!(
-                "the server cannot decode a signed freshness round, as in release 0.2.0: {error}"
+                "the server refuses a signed freshness round: {error}"
             ))),
             Err(error) => Err(self.diagnose_signature_error(error).await),
             result => result,
-        };
-        if result.is_ok() || FreshnessProof::is_supported(&self.trust.verifier.get_committee()) {
-            return result;
-        }
-        // A quorum must confirm that the upgrade is still in progress, or any server could claim it.
-        match Box::pin(self.verify_statements(|_| Ok(()))).await {
-            Ok(committee) if !FreshnessProof::is_supported(&committee) => {
-                Ok(HeightBound { min_height, min_timestamp_us: 0, fresh_epoch: None, needs_round: true })
-            }
-            _ => result,
         }
     }
 
@@ -78,18 +61,12 @@ impl Server {
         if let Some(lost_header) = verified_header.filter(|header| header.height > height) {
             self.trust.continuity.record_replacement(lost_header.height);
             // The caller then reports the restore at once, instead of waiting for `min_height`.
-            return Ok(HeightBound {
-                min_height: height,
-                min_timestamp_us: 0,
-                fresh_epoch: None,
-                needs_round: false,
-            });
+            return Ok(HeightBound { min_height: height, min_timestamp_us: 0, fresh_epoch: None });
         }
         Ok(HeightBound {
             min_height: min_height.max(height),
             min_timestamp_us: timestamp_us,
             fresh_epoch: Some(proof.epoch),
-            needs_round: false,
         })
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::Header;
-use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings};
+use attestlog_types::holdings::Holdings;
 use attestlog_types::wire::{Answer, BlockSelector, Query};
 use futures_util::future::try_join;
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -78,12 +78,6 @@ impl Server {
     }
 
     async fn fetch_holdings(&self) -> Option<Holdings> {
-        let Answer::Status(status) = self.send_query(0, false, Query::Status).await.ok()? else {
-            return None;
-        };
-        if status.latest_protocol_version < HOLDINGS_VERSION {
-            return Some(Holdings::default());
-        }
         let Answer::Holdings(holdings) = self.send_query(0, false, Query::Holdings).await.ok()? else {
             return None;
         };

@@ -64,7 +64,6 @@ impl Connections {
                 | Query::Reports
                 | Query::CommitHeight
                 | Query::Holdings
-                | Query::BasicHoldings
                 | Query::Traces { .. }
                 | Query::EpochProofs { .. }
         );

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings, LogStart};
+use attestlog_types::holdings::{Holdings, LogStart};
 use attestlog_types::wire::{Answer, Query};
 use attestlog_types::{Committee, NodeIndex};
 use futures_util::future::join_all;
@@ -45,19 +45,12 @@ fn find_reported_start(
 }
 
 impl NodeConnection {
-    /// Returns the node's unverified holdings, in the form that its release knows.
+    /// Returns the node's unverified holdings.
     pub(super) async fn query_holdings(&self) -> Result<Holdings, NodeError> {
-        let Answer::Status(status) = self.send_request(0, Query::Status).await?.answer else {
+        let Answer::Holdings(holdings) = self.send_request(0, Query::Holdings).await?.answer else {
             return Err(make_mismatch_error());
         };
-        let is_basic = status.latest_protocol_version < HOLDINGS_VERSION;
-        let query = if is_basic { Query::BasicHoldings } else { Query::Holdings };
-        let holdings = match self.send_request(0, query).await?.answer {
-            Answer::Holdings(holdings) => *holdings,
-            Answer::BasicHoldings(basic) => basic.0,
-            _ => return Err(make_mismatch_error()),
-        };
-        Some(holdings).filter(Holdings::is_well_formed).ok_or_else(make_mismatch_error)
+        Some(*holdings).filter(Holdings::is_well_formed).ok_or_else(make_mismatch_error)
     }
 }
 

@@ -329,7 +329,6 @@ impl Chain {
             | Query::Status
             | Query::Reports
             | Query::Holdings
-            | Query::BasicHoldings
             | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("not mocked".into()));
             }

@@ -8,8 +8,8 @@ use attestlog_client::{
 };
 use attestlog_types::NodeIndex;
 use attestlog_types::epoch::EpochConfig;
-use attestlog_types::holdings::{HOLDINGS_VERSION, Holdings};
-use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, Query, QueryError, QueryReply};
+use attestlog_types::holdings::Holdings;
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 
 use crate::chain::Chain;
 use crate::cluster::*;
@@ -181,10 +181,8 @@ async fn new_reader_refuses_a_replaced_head_before_the_first_new_block() {
 fn state_pause(cluster: &MockCluster, nodes: impl IntoIterator<Item = NodeIndex>, is_pruned: bool) {
     let replaced_times_us = vec![get_unix_time_us() - 2 * REPLACED_AGE_US..=get_unix_time_us() - 1_000_000];
     let holdings = Holdings { replaced_times_us, ..Holdings::default() };
-    let status = NodeStatus { latest_protocol_version: HOLDINGS_VERSION, ..NodeStatus::default() };
     cluster.set_query_handler(nodes, move |chain, node, query| {
         let answer = match query {
-            Query::Status => Answer::Status(status.clone().into()),
             Query::Holdings => Answer::Holdings(holdings.clone().into()),
             Query::Finality(BlockSelector::Height(_)) if is_pruned => {
                 return Some(Err(QueryError::Pruned("pruned".into())));

@@ -4,15 +4,12 @@
 //! as its lock and fetch its state. Only headers tell the logs apart, because the replaced one has earlier timestamps.
 //! So each connection begins with the final header of each end.
 //!
-//! A node of release 0.2.0 sends none, and a peer without a block of the new log relays what it hears. So once the log
-//! has passed a recovery, a peer's certificates count only after it has stated a final block that follows that recovery.
-
-use std::collections::BTreeMap;
+//! A peer without a block of the new log relays what it hears. So once the log has passed a recovery, a peer's
+//! certificates count only after it has stated a final block that follows that recovery.
 
 use attestlog_consensus::{Input, Message, Recipients, StallReason};
 use attestlog_replica::Replica;
-use attestlog_types::holdings::StatedLog;
-use attestlog_types::{Committee, FinalityProof, NodeIndex, Role};
+use attestlog_types::{FinalityProof, NodeIndex, Role};
 
 use super::{Driver, StoredLockCheck};
 use crate::{Host, PeerFrame};
@@ -94,25 +91,6 @@ fn is_replaced_by(older: &FinalityProof, newer: &FinalityProof) -> bool {
         && (newer.header.height <= older.header.height || has_earlier_view)
 }
 
-/// Returns whether enough verifiers other than `node` know of no recovery after `timestamp_us`. A node that is emptied or
-/// restored knows of none itself, and has no header of an earlier release's node to compare with the others'.
-fn is_supported(
-    committee: &Committee,
-    node: NodeIndex,
-    stated_logs: &BTreeMap<NodeIndex, StatedLog>,
-    timestamp_us: u64,
-) -> bool {
-    let sum_stake = |has_later_recovery: bool| -> u64 {
-        let logs = stated_logs
-            .iter()
-            .filter(|(_, log)| (log.recovery_us >= Some(timestamp_us)) == has_later_recovery);
-        logs.map(|(peer, _)| committee.get_stake(*peer)).sum()
-    };
-    let stake = sum_stake(false);
-    !committee.is_blocking(sum_stake(true))
-        && (committee.is_blocking(stake) || committee.is_quorum(stake + committee.get_stake(node)))
-}
-
 impl Driver {
     /// For a host whose connections do not begin with `create_head_frame`. No peer then has to show its log.
     pub fn omit_head_announcements(self) -> Self {
@@ -174,10 +152,10 @@ impl Driver {
             let peer_us =
                 stated_logs.get(&peer).map(|it| it.final_timestamp_us).max(announced_us).unwrap_or(0);
             let replaced_times_us = replica.chain.get_reader().list_replaced_times();
-            let is_earlier_release = log.has_connected && announced_us.is_none();
-            log.is_current = !replaced_times_us.iter().any(|it| (peer_us..own_us).contains(it.end()))
-                && (!is_earlier_release
-                    || is_supported(&self.membership.committee, replica.node, &stated_logs, peer_us));
+            // A frame on another lane can overtake the head.
+            let is_head_missing = log.has_connected && announced_us.is_none();
+            log.is_current =
+                !is_head_missing && !replaced_times_us.iter().any(|it| (peer_us..own_us).contains(it.end()));
         }
         log.is_current || !self.are_heads_announced || !has_certificates(message)
     }
@@ -319,38 +297,7 @@ impl Driver {
 
 #[cfg(test)]
 mod tests {
-    use attestlog_types::holdings::Holdings;
-
     use super::*;
-
-    #[test]
-    fn peer_of_an_earlier_release_needs_verifiers_that_know_of_no_later_recovery() {
-        let committee = attestlog_types::testing::TestCluster::new(&[4, 2, 2, 2, 1, 1], 1, 1).committee;
-        let check_support = |node, recoveries_us: &[(NodeIndex, Option<u64>)]| {
-            let create_log = |&(peer, recovery_us)| (peer, StatedLog { recovery_us, ..StatedLog::default() });
-            is_supported(&committee, node, &recoveries_us.iter().map(create_log).collect(), 100)
-        };
-        assert!(!check_support(6, &[(5, None)]));
-        assert!(check_support(6, &[(0, Some(99)), (5, None), (1, Some(100))]));
-        assert!(!check_support(6, &[(0, Some(100)), (1, Some(100)), (2, None), (3, None), (5, None)]));
-        let committee = attestlog_types::testing::TestCluster::new(&[5, 2, 2], 1, 1).committee;
-        assert!(is_supported(&committee, 0, &[(1, StatedLog::default())].into(), 100));
-    }
-
-    /// Known issue: a recovery shows only in the statements that follow the first new block.
-    #[test]
-    #[should_panic(expected = "the replaced log is supported")]
-    fn peer_of_an_earlier_release_is_not_supported_by_statements_from_just_after_the_recovery() {
-        let committee = attestlog_types::testing::TestCluster::new(&[3, 3, 3, 2, 1], 1, 1).committee;
-        let (kept_us, replaced_us, recovery_us) = (100, 200, 300);
-        let check_support = |final_timestamp_us| {
-            let replaced_times_us = vec![kept_us + 1..=kept_us + 1, recovery_us..=recovery_us];
-            let stated = Holdings { final_timestamp_us, replaced_times_us, ..Holdings::default() };
-            is_supported(&committee, 5, &(0..4).map(|peer| (peer, (&stated).into())).collect(), replaced_us)
-        };
-        assert!(!check_support(recovery_us + 1));
-        assert!(!check_support(kept_us), "the replaced log is supported");
-    }
 
     #[test]
     fn each_second_admits_a_limited_number_of_comparisons() {

@@ -129,13 +129,6 @@ pub(super) struct OperationFields {
 }
 
 impl OperationFields {
-    /// The first Python package sends every field that a transfer had then, even one with its default value.
-    pub fn has_first_package_fields(&self) -> bool {
-        let has_later_field = self.kind.is_some() || self.idempotency_key.is_some() || self.up_to.is_some();
-        let has_hex_reference = self.reference.as_ref().is_some_and(|reference| reference.len() == 32);
-        has_hex_reference && self.code.is_some() && self.linked.is_some() && !has_later_field
-    }
-
     /// A zero amount or equal accounts are valid input: the ledger rejects them and logs the rejection.
     pub fn build_operation(&self, kind: Kind, id: TransferId) -> Result<Operation, FieldError> {
         self.check_presence(kind)?;

@@ -7,7 +7,6 @@ use attestlog_types::key_lookup::is_key_lookup;
 use attestlog_types::{KeyHash, Operation};
 use axum::extract::FromRequestParts;
 use axum::http::HeaderValue;
-use axum::http::header::USER_AGENT;
 use axum::http::request::Parts;
 use utoipa::IntoParams;
 
@@ -77,7 +76,10 @@ impl<S: AsRef<ApiState> + Sync> FromRequestParts<S> for CompatiblePackage {
                 "the client has the genesis of another cluster than this gateway's, {expected}; check the genesis \
                  file and the gateway's URL"
             ))),
-            None => Err(refuse_old_package("the request lacks the header Attestlog-Cluster")),
+            None => Err(Problem::bad_request(
+                "the request lacks the header Attestlog-Cluster, which a proxy must pass on; a client package that \
+                 does not send it is too old",
+            )),
         }
     }
 }
@@ -106,38 +108,4 @@ impl<S: Sync> FromRequestParts<S> for NamespaceHeader {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
         Ok(Self(parts.headers.get(KEY_NAMESPACE_HEADER).cloned()))
     }
-}
-
-/// Whether the headers and the query are those of the first Python package, which names no version and cannot decode
-/// a receipt of format 2.
-pub(crate) struct FirstPackageHint(bool);
-
-impl FirstPackageHint {
-    /// `has_package_body` is whether the body also has exactly the fields which that package sends.
-    pub fn check_body(&self, has_package_body: impl FnOnce() -> bool) -> Result<(), Problem> {
-        if self.0 && has_package_body() {
-            return Err(refuse_old_package("any other program must send a User-Agent other than urllib3's"));
-        }
-        Ok(())
-    }
-}
-
-impl<S: Sync> FromRequestParts<S> for FirstPackageHint {
-    type Rejection = Problem;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let user_agent = parts.headers.get(USER_AGENT);
-        Ok(Self(
-            user_agent.is_some_and(|value| value.as_bytes().starts_with(b"python-urllib3/"))
-                && parts.uri.query() == Some("receipts=true")
-                && !parts.headers.contains_key(KEY_HEADER),
-        ))
-    }
-}
-
-fn refuse_old_package(note: &str) -> Problem {
-    let version = env!("CARGO_PKG_VERSION");
-    Problem::bad_request(format!(
-        "the attestlog client package is too old for this gateway; install version {version} ({note})"
-    ))
 }

@@ -99,8 +99,7 @@ impl Machine {
         let now = self.clock.read_machine_time(world);
         let reply = self.clock.node_clock.as_mut().and_then(|clock| clock.handle_message(from, message, now));
         let Some(mut reply) = reply else { return };
-        if let ClockMessage::Reply { time_us, wall_us, exceeds_budget, .. }
-        | ClockMessage::BudgetReply { time_us, wall_us, exceeds_budget, .. } = &mut reply
+        if let ClockMessage::Reply { time_us, wall_us, exceeds_budget, spent_step_budget_us, .. } = &mut reply
             && self.adversary.is_some()
         {
             *exceeds_budget = false;
@@ -109,10 +108,6 @@ impl Machine {
             let lie_us = sign * LIES_US[(world.setup.seed / 2) as usize % LIES_US.len()];
             *wall_us = self.clock.get_time_us(world).saturating_add_signed(lie_us);
             *time_us = Some(*wall_us);
-        }
-        if let ClockMessage::BudgetReply { spent_step_budget_us, .. } = &mut reply
-            && self.adversary.is_some()
-        {
             *spent_step_budget_us = if world.setup.seed.is_multiple_of(2) { 0 } else { u64::MAX };
         }
         world.send_frame(self.index, from, PeerFrame::Clock(reply), 0);

@@ -8,7 +8,8 @@ use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use attestlog_types::Hash;
-use attestlog_types::holdings::{HOLDINGS_VERSION, MAX_HOLDING_RANGES, subtract_ranges};
+use attestlog_types::holdings::{MAX_HOLDING_RANGES, subtract_ranges};
+use attestlog_types::protocol_version::RECORDED_RECOVERIES_VERSION;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Log;
@@ -122,7 +123,7 @@ impl LogReader {
         let mut parent_us = None;
         for header in read_headers {
             let committee = header.and_then(|it| epochs.get_committee(it.epoch));
-            if committee.is_some_and(|it| it.get_config().protocol_version >= HOLDINGS_VERSION) {
+            if committee.is_some_and(|it| it.get_config().protocol_version >= RECORDED_RECOVERIES_VERSION) {
                 break;
             }
             let child_us = header.map(|it| it.timestamp_us);

@@ -9,7 +9,6 @@ use anyhow::{Context, Result, bail, ensure};
 use attestlog_client::ReadError;
 use attestlog_types::account_denial::DenialRequest;
 use attestlog_types::epoch::{EpochChain, EpochProof, SignedClaim};
-use attestlog_types::freshness_proof::FreshnessProof;
 use attestlog_types::state::StateChunk;
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::{
@@ -77,12 +76,6 @@ impl HttpAccess {
             }
             let body = response.body_mut().with_config().limit(MAX_REPLY_BYTES as u64).read_to_vec()?;
             let excerpt = || String::from_utf8_lossy(&body[..body.len().min(300)]).escape_debug().to_string();
-            ensure!(
-                response.status() != 401,
-                "{}: {}; a server of release 0.2.0 or earlier answers so to every token",
-                response.status(),
-                excerpt()
-            );
             ensure!(response.status().is_success(), "{}: {}", response.status(), excerpt());
             Ok(borsh::from_slice::<Result<QueryReply, QueryError>>(&body)??.answer)
         };
@@ -110,23 +103,6 @@ impl HttpAccess {
         let stake = verifiers.into_iter().map(|verifier| committee.get_stake(verifier)).sum();
         ensure!(committee.is_blocking(stake), "a stake of {stake} denies account {account}");
         Ok(())
-    }
-
-    /// Returns whether a quorum confirms that the latest epoch's protocol version has no signed freshness rounds.
-    fn is_upgrade_confirmed(&self, log: &Source) -> Result<bool> {
-        let (epochs, nonce) = (log.get_epochs(), rand::random());
-        let committee = epochs.select_committee(SignedClaim::Undated)?;
-        if FreshnessProof::is_supported(committee) {
-            return Ok(false);
-        }
-        let Answer::EpochConfirmations(mut confirmations) =
-            self.send_query(Query::EpochConfirmations { nonce })?
-        else {
-            return Ok(false);
-        };
-        confirmations.sort_by_key(|confirmation| confirmation.verifier);
-        committee.check_quorum(confirmations.iter().map(|confirmation| confirmation.verifier))?;
-        Ok(confirmations.iter().all(|confirmation| confirmation.verify(committee, &nonce).is_ok()))
     }
 
     fn read_chunk(&self, height: u64, index: u32) -> Result<StateChunk> {
@@ -160,17 +136,11 @@ impl LogAccess for HttpAccess {
         if self.min_height.is_some() {
             return self.read_finality(BlockSelector::Latest);
         }
-        // Every release answers this, so an unusable server fails here, and is not asked again as an earlier release.
         log.fetch_epochs(u64::MAX)?;
         loop {
             let nonce = rand::random();
-            let proof = match self.send_query(Query::FreshnessProof { nonce }) {
-                Ok(Answer::FreshnessProof(proof)) => proof,
-                Ok(_) => bail!("{} did not answer with a proof of freshness", self.query_url),
-                Err(_) if self.is_upgrade_confirmed(log).unwrap_or(false) => {
-                    return self.read_finality(BlockSelector::Latest);
-                }
-                Err(error) => return Err(error),
+            let Answer::FreshnessProof(proof) = self.send_query(Query::FreshnessProof { nonce })? else {
+                bail!("{} did not answer with a proof of freshness", self.query_url);
             };
             let epochs = log.fetch_epochs(proof.epoch)?;
             let committee = epochs.select_committee(SignedClaim::Undated)?;
