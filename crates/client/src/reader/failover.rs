@@ -148,7 +148,6 @@ impl Reader {
         if is_balance_read {
             self.shared.repeat_budget.record_query();
             attempt.reserve_sequencers();
-            attempt.min_awaited_count = 2;
         }
         let (deadline, mut replies) = (start_time + self.timeout, FuturesUnordered::new());
         loop {
