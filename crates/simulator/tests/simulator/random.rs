@@ -10,8 +10,10 @@ use attestlog_simulator::{RunOptions, run_seed};
 
 const QUICK_SEED_COUNT: u64 = 200;
 const MAX_SEARCHED_SEEDS: u64 = 5_000;
+/// The tests also run in parallel. With 32 threads each, their simulations exhaust the process's memory mappings.
+const MAX_SEARCH_THREADS: usize = 4;
 
-/// Like `find_map`, on every core. Threads take the seeds in order, so that an early result wastes few runs.
+/// Like `find_map`, on several threads. They take the seeds in order, so that an early result wastes few runs.
 fn search_seeds<T: Send>(
     seeds: impl IntoIterator<Item = u64>,
     inspect_seed: impl Fn(u64) -> Option<T> + Sync,
@@ -28,7 +30,7 @@ fn search_seeds<T: Send>(
         }
     };
     thread::scope(|scope| {
-        let thread_count = thread::available_parallelism().unwrap().get();
+        let thread_count = thread::available_parallelism().unwrap().get().min(MAX_SEARCH_THREADS);
         let threads: Vec<_> = (0..thread_count).map(|_| scope.spawn(search)).collect();
         let results = threads
             .into_iter()
