@@ -96,6 +96,7 @@ def crash_only_sequencer(cluster: FaultyCluster, sequencer: str, recipient_count
     return height if has_died() else None
 
 
+@pytest.mark.latency_sensitive
 def test_signed_block_survives_slow_handovers_with_31_verifiers(faulty_cluster: FaultyCluster) -> None:
     cluster = faulty_cluster.start_cluster("--sequencers=2", "--observers=0", stakes=[1] * 31)
     sequencer, successor = SEQUENCERS[:2]

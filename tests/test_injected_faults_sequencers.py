@@ -85,7 +85,14 @@ def has_fault_acted(cluster, fault):
 
 
 @pytest.mark.parametrize(
-    "fault", ["withhold_batches", "equivocate_batches", "flood_batches", "false_credit", "accuse_leaders"]
+    "fault",
+    [
+        "withhold_batches",
+        "equivocate_batches",
+        pytest.param("flood_batches", marks=pytest.mark.latency_sensitive),
+        "false_credit",
+        "accuse_leaders",
+    ],
 )
 def test_lying_origin_keeps_latency_bounded_and_gets_no_honest_leader_listed(faulty_cluster, fault):
     cluster = start_cluster(faulty_cluster)

@@ -33,6 +33,7 @@ def test_second_with_fixture(shared): pass
 @pytest.mark.parametrize("value", [0, 1])
 def test_separate(tmp_path, value): assert value
 
+@pytest.mark.latency_sensitive
 @pytest.mark.parametrize("value", [0, 1])
 def test_together(value): pass
 
@@ -84,7 +85,7 @@ def test_every_pytest_test_is_in_one_job_and_every_failure_counts(runner, tmp_pa
     async def run_jobs():
         command = [*PYTEST_COMMAND, "--collect-only"]
         collection = await runner.run_job(Job("collect", "phase", command, Scheduling.IMMEDIATE))
-        return await asyncio.gather(*map(runner.run_job, list_pytest_jobs(collection.directory)))
+        return await runner.run_jobs(list_pytest_jobs(collection.directory))
 
     assert {result.job.name: (result.is_success, result.outcomes) for result in asyncio.run(run_jobs())} == {
         "test_sample.py": (False, {"passed": 2, "failed": 1}),
@@ -93,6 +94,9 @@ def test_every_pytest_test_is_in_one_job_and_every_failure_counts(runner, tmp_pa
         "test_sample.py::test_together": (True, {"passed": 2}),
         "test_sample.py::test_exit_without_outcome": (False, {"failed": 1}),
     }
+    *other_results, last_result = runner.results
+    assert last_result.job.name == "test_sample.py::test_together"
+    assert all(result.start_seconds + result.duration.seconds <= last_result.start_seconds for result in other_results)
     assert not runner.finish_run()
 
 

@@ -28,7 +28,7 @@ async def run_suites(runner: Runner, target_directory: Path) -> None:
             command = [*PYTEST_COMMAND, "--collect-only", "--quiet", "--quiet"]
             collection = await runner.run_job(Job("collect", "Collection", command, Scheduling.IMMEDIATE))
             if collection.is_success:
-                await asyncio.gather(*map(runner.run_job, list_pytest_jobs(collection.directory)))
+                await runner.run_jobs(list_pytest_jobs(collection.directory))
 
     async def run_rust_tests() -> None:
         # The two builds share a target directory, which Cargo locks.
@@ -39,7 +39,7 @@ async def run_suites(runner: Runner, target_directory: Path) -> None:
         build = await runner.run_job(create_rust_build_job(cargo_test))
         if build.is_success:
             await builds
-            await asyncio.gather(*map(runner.run_job, list_rust_jobs(cargo_test, build.directory)))
+            await runner.run_jobs(list_rust_jobs(cargo_test, build.directory))
 
     await asyncio.gather(run_python_tests(), run_rust_tests())
 

@@ -43,8 +43,9 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item
     if job_name := config.getoption("job"):
         items[:] = [item for item in items if get_job_name(item) == job_name]
     else:
-        test_counts = Counter(map(get_job_name, items))
-        Path(os.environ["JOB_DIRECTORY"], JOBS_FILE_NAME).write_text(json.dumps(test_counts))
+        sensitive_names = {get_job_name(item) for item in items if item.get_closest_marker("latency_sensitive")}
+        jobs = {name: (count, name in sensitive_names) for name, count in Counter(map(get_job_name, items)).items()}
+        Path(os.environ["JOB_DIRECTORY"], JOBS_FILE_NAME).write_text(json.dumps(jobs))
 
 
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter) -> None:

@@ -25,6 +25,7 @@ CAPACITY = CORE_COUNT * 0.95
 START_INTERVAL_SECONDS = 0.1
 # A job's load comes in bursts, so it reserves this multiple of its mean, and at least one core.
 PEAK_TO_MEAN_RATIO = 1.5
+LATENCY_SENSITIVE_CORE_COUNT = 4
 TEMPORARY_DIRECTORY_NAME = "tmp"
 
 
@@ -33,7 +34,7 @@ class Duration(NamedTuple):
     cpu_seconds: float
 
     def estimate_core_count(self) -> float:
-        return max(1, PEAK_TO_MEAN_RATIO * self.cpu_seconds / max(self.seconds, 1))
+        return PEAK_TO_MEAN_RATIO * self.cpu_seconds / max(self.seconds, 1)
 
 
 # A job without a record starts early and reserves 1.5 cores, which is more than most tests do.
@@ -59,6 +60,7 @@ class Job:
     working_directory: Path = Path()
     # Returns the number of tests by outcome, given the job's directory.
     count_outcomes: Callable[[Path], Counter[str]] = lambda _: Counter()
+    is_latency_sensitive: bool = False
 
 
 @dataclass
@@ -99,7 +101,8 @@ class Runner:
         directory = self.output_directory / str(self.job_count)
         directory.mkdir()
         expected = self.recorded_durations.get(job.name, DEFAULT_DURATION)
-        reservation = self.queue.reserve_cores(expected.estimate_core_count(), expected.seconds)
+        min_core_count = LATENCY_SENSITIVE_CORE_COUNT if job.is_latency_sensitive else 1
+        reservation = self.queue.reserve_cores(max(min_core_count, expected.estimate_core_count()), expected.seconds)
         async with reservation if job.scheduling is Scheduling.QUEUED else nullcontext():
             start_seconds = self.get_elapsed_seconds()
             exit_code = await run_process(job, directory)
@@ -117,6 +120,11 @@ class Runner:
         else:
             print(f"{read_output(directory)}\n{job.name} exited with {exit_code}", flush=True)
         return result
+
+    async def run_jobs(self, jobs: list[Job]) -> list[Result]:
+        """Latency-sensitive jobs start after the others have ended, because reserved cores do not reserve the disk."""
+        results = await asyncio.gather(*(self.run_job(job) for job in jobs if not job.is_latency_sensitive))
+        return results + await asyncio.gather(*(self.run_job(job) for job in jobs if job.is_latency_sensitive))
 
     def write_durations(self, path: Path) -> None:
         with path.open("w", newline="") as file:

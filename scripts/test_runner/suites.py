@@ -26,17 +26,20 @@ def count_pytest_outcomes(directory: Path, expected_count: int) -> Counter[str]:
 
 
 def list_pytest_jobs(collection_directory: Path) -> list[Job]:
-    return [
-        Job(
+    jobs = []
+    for name, (test_count, is_sensitive) in json.loads((collection_directory / JOBS_FILE_NAME).read_text()).items():
+        phase = "Cases" if name.startswith("tests/cases/") else "Python tests"
+        job = Job(
             name,
-            "Cases" if name.startswith("tests/cases/") else "Python tests",
+            "Latency-sensitive tests" if is_sensitive else phase,
             [*PYTEST_COMMAND, name.partition("::")[0], f"--job={name}"],
             Scheduling.QUEUED,
             variables={"CARGO_BUILD_JOBS": THREAD_COUNT},
             count_outcomes=partial(count_pytest_outcomes, expected_count=test_count),
+            is_latency_sensitive=is_sensitive,
         )
-        for name, test_count in json.loads((collection_directory / JOBS_FILE_NAME).read_text()).items()
-    ]
+        jobs.append(job)
+    return jobs
 
 
 def count_rust_outcomes(directory: Path) -> Counter[str]:

@@ -56,6 +56,8 @@ def create_parameter(path):
         marks.append(pytest.mark.xfail(raises=FaultFoundError, reason="known issue"))
     if read_constant(path, "NEEDS_IDLE_CORES") and not os.environ.get("ATTESTLOG_IDLE_CORES"):
         marks.append(pytest.mark.skip(reason="needs 7 idle cores; run it alone with ATTESTLOG_IDLE_CORES=1"))
+    if read_constant(path, "IS_LATENCY_SENSITIVE"):
+        marks.append(pytest.mark.latency_sensitive)
     return pytest.param(path, id=f"{path.parent.name}/{path.stem}", marks=marks)
 
 

@@ -9,6 +9,7 @@ import time
 from case_support import IS_CONTROL, run_case, wait_until
 from core_support import create_cluster
 
+IS_LATENCY_SENSITIVE = True
 WIPED_VERIFIERS = ["verifier-0", "verifier-1"]
 # Five times the documented duration of the 10 skipped views.
 MAX_RESUME_SECONDS = 2.5

@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from case_support import IS_CONTROL, run_case
 from guards_support import create_transfer, start_cluster
 
+IS_LATENCY_SENSITIVE = True
 CONNECTION_COUNT = 5000
 PROBE_COUNT = 60
 MAX_LATENCY_SECONDS = 0.5

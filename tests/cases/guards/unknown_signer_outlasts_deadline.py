@@ -12,6 +12,7 @@ import nacl.signing
 from case_support import IS_CONTROL, create_id, run_case
 from guards_support import Signer, encode_operation, start_cluster
 
+IS_LATENCY_SENSITIVE = True
 MAX_REPLY_SECONDS = 10.5
 
 

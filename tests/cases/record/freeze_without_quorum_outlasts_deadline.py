@@ -8,6 +8,7 @@ import time
 from case_support import IS_CONTROL, run_case
 from record_support import build_transfer, create_cluster, describe_results
 
+IS_LATENCY_SENSITIVE = True
 MAX_REPLY_SECONDS = 11
 
 
