@@ -13,16 +13,17 @@ from harness.cluster import GATEWAY, wait_until
 
 expect.set_options(timeout=30_000)
 SURVEY_TIMEOUT_SECONDS, MAX_SURVEY_AGE_SECONDS = 1, 0.5
-# A busy machine can make one sequencer slower than another. It then loses its turns for 30 s or more, and the page
+# A busy machine can make one node slower than another. It is then called slow or loses its turns, and the page
 # rightly says "degraded". Every other problem reaches the page.
-IGNORE_SLOW_SEQUENCERS_SCRIPT = """{
+IGNORE_SLOW_NODES_SCRIPT = """{
   const parseJson = Response.prototype.json;
-  const slowSequencer = /is skipped, because (its|it repeatedly did not end)/;
+  const slowSequencer = /is skipped, because (its|it repeatedly did not end)|slow nodes: /;
   // A gateway joins the messages of a sequencer's problems.
   const isIgnored = (problem) => problem.message.split("; ").every((message) => slowSequencer.test(message));
   Response.prototype.json = async function () {
     const reply = await parseJson.call(this);
     if (reply.problems) reply.problems = reply.problems.filter((problem) => !isIgnored(problem));
+    reply.nodes?.forEach((node) => (node.slow = false));
     return reply;
   };
 }"""
@@ -35,18 +36,23 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
-def page():
+def unfiltered_page():
     chromium_path = require_program("chromium", "chromium")
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium_path, args=["--disable-quic"])
         page = browser.new_page()
-        page.add_init_script(IGNORE_SLOW_SEQUENCERS_SCRIPT)
         errors = []
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda message: "Content Security Policy" in message.text and errors.append(message.text))
         yield page
         browser.close()
         assert errors == []
+
+
+@pytest.fixture
+def page(unfiltered_page):
+    unfiltered_page.add_init_script(IGNORE_SLOW_NODES_SCRIPT)
+    return unfiltered_page
 
 
 def sign_in(page, token):

@@ -91,6 +91,23 @@ tests:
         exp_samples: [{labels: '{alertname="AttestlogSequencerSkipped"}', value: 1}]
       - {expr: *firing, eval_time: 8m, exp_samples: []}
 
+  - name: a slow node is one alert, which one sequencer of three can neither raise nor silence
+    interval: 5s
+    input_series:
+      - {series: 'attestlog_final_height{instance="a"}', values: 1+25x100}
+      - {series: 'attestlog_node_slow{instance="a",node="slow"}', values: 1x80 0x20}
+      - {series: 'attestlog_node_slow{instance="b",node="slow"}', values: 1x80 0x20}
+      - {series: 'attestlog_node_slow{instance="liar",node="slow"}', values: -9x100}
+      - {series: 'attestlog_node_slow{instance="a",node="fast"}', values: 0x100}
+      - {series: 'attestlog_node_slow{instance="b",node="fast"}', values: 0x100}
+      - {series: 'attestlog_node_slow{instance="liar",node="fast"}', values: 1x100}
+      - {series: 'attestlog_problem{instance="a",kind="slow_node"}', values: 1x100}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="AttestlogNodeSlow",node="slow"}', value: 1}]
+      - {expr: *firing, eval_time: 8m, exp_samples: []}
+
   - name: a report alerts for an hour, also after the node restarts
     interval: 1m
     input_series:

@@ -76,8 +76,15 @@ groups:
         annotations:
           summary: "The verifiers skip {{ $labels.sequencer }} as {{ $labels.reason }}."
 
+      - alert: AttestlogNodeSlow
+        expr: avg by (node) (max by (instance, node) (attestlog_node_slow == bool 1)) >= 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is slow: its votes are late, or it yields its turns."
+
       - alert: AttestlogProblem
-        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk|sequencer_skipped|node_report"}) == 1
+        expr: max by (job, instance, kind) (attestlog_problem{kind!~"state_sync|history_at_risk|sequencer_skipped|slow_node|node_report"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:

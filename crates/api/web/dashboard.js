@@ -91,18 +91,23 @@ export function recordNodes(outcome) {
   getElement("nodes").replaceChildren(...columns.map(createNodeTable));
 }
 
-function createNodeRow({ name, role, stake, state, height, problem }, totalStake) {
+function createNodeRow({ name, role, stake, state, height, problem, delay_us, yielding, slow }, totalStake) {
   const stakeText = role === "verifier" ? `${formatNumber(stake)} (${formatShare(stake, totalStake)})` : "";
   const stateText = state === "not_ready" && problem ? `not ready: ${problem}` : state.replace("_", " ");
   const texts = [name, role, stakeText, height === undefined ? "" : formatNumber(height)];
+  const delayTexts = [delay_us !== undefined && `${(delay_us / 1000).toFixed(1)} ms`, slow && "slow", yielding && "yields"];
   const row = createElement("tr", "");
-  row.append(...texts.map((text) => createElement("td", text)), createElement("td", stateText, STATE_CLASSES[state]));
+  row.append(
+    ...texts.map((text) => createElement("td", text)),
+    createElement("td", delayTexts.filter(Boolean).join(", "), slow ? "warning" : ""),
+    createElement("td", stateText, STATE_CLASSES[state]),
+  );
   return row;
 }
 
 function createNodeTable(rows) {
   const table = createElement("table", "");
-  const titles = ["Name", "Role", "Stake", "Height", "State"];
+  const titles = ["Name", "Role", "Stake", "Height", "Delay", "State"];
   table.createTHead().insertRow().append(...titles.map((title) => createElement("th", title)));
   table.createTBody().append(...rows);
   return table;
@@ -124,15 +129,20 @@ function summarizeState(status, survey) {
   if (!status.ready) return ["not ready", "warning"];
   if (status.problems.length > 0) return ["degraded", "warning"];
   if (!survey) return ["asking the nodes", "muted"];
-  return survey.nodes.every(isWorking) ? [status.voting ? "voting" : "ready", "ok"] : ["degraded", "warning"];
+  const isHealthy = survey.nodes.every((node) => isWorking(node) && !node.slow);
+  return isHealthy ? [status.voting ? "voting" : "ready", "ok"] : ["degraded", "warning"];
 }
 
-function describeProblem(status) {
+function describeProblem(status, survey) {
   if (!status) {
     const cause = observations.status.error ? `: ${observations.status.error.message}` : "";
     return `No status from the server for ${observations.status.formatAge()}${cause}`;
   }
-  if (status.problem || !status.catch_up) return status.problem ?? "";
+  if (status.problem) return status.problem;
+  if (!status.catch_up) {
+    const slowNames = survey?.nodes.filter((node) => node.slow).map((node) => node.name) ?? [];
+    return slowNames.length > 0 ? `slow nodes: ${slowNames.join(", ")}` : "";
+  }
   const { phase, completed, total } = status.catch_up;
   return `Catching up (${phase}): ${formatNumber(completed)} of ${formatNumber(total)}`;
 }
@@ -142,7 +152,7 @@ export function renderDashboard() {
   const [stateText, stateClass] = summarizeState(status, survey);
   setText("server-state", stateText);
   getElement("server-state").className = `badge ${stateClass}`;
-  setText("notice", describeProblem(status));
+  setText("notice", describeProblem(status, survey));
   if (status) {
     // `status.sequencer` has the current turn, whether or not it runs.
     const isDown = survey?.nodes.some((node) => node.name === status.sequencer && !isWorking(node));

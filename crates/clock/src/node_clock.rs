@@ -227,6 +227,14 @@ impl NodeClock {
         })
     }
 
+    /// Returns by verifier the round trip of its latest reading.
+    pub fn list_round_trips_us(&self) -> BTreeMap<NodeIndex, u64> {
+        self.readings
+            .iter()
+            .map(|(verifier, it)| (*verifier, it.wall.get_width_us().unsigned_abs()))
+            .collect()
+    }
+
     pub fn find_problem(&self, now: MachineTime) -> Option<HealthProblem> {
         let (committee, name) = (&self.committee, &self.committee.get_node(self.node).name);
         let wall_offset_us = now.get_wall_offset_us();

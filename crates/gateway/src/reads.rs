@@ -19,7 +19,7 @@ use crate::height_waits::HeightWaits;
 use crate::metrics::Metrics;
 use crate::proofs::prove_lookup;
 use crate::renewal::renew_header;
-use crate::status::{read_node_statuses, read_status};
+use crate::status::{read_node_summaries, read_status};
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -158,6 +158,7 @@ impl VerifiedReads {
             Query::BoundaryLink { height } => {
                 Answer::Finality(Box::new(reader.read_boundary_link(height).await?))
             }
+            Query::Delays => return Err(QueryError::Invalid("only sequencers measure delays".into())),
             Query::Traces { .. } => return Err(QueryError::Invalid("only nodes keep traces".into())),
             Query::Renewal { height } => Answer::Renewal(Box::new(renew_header(reader, height).await?)),
             Query::RenewalSignature { .. } | Query::HeaderPath { .. } => {
@@ -291,8 +292,7 @@ impl QueryService for VerifiedReads {
     }
 
     async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary> {
-        let statuses = read_node_statuses(&self.reader, self.reader.get_committee().get_nodes()).await;
-        statuses.iter().map(|(node, reply)| (*node, (&reply.status).into())).collect()
+        read_node_summaries(&self.reader).await
     }
 
     fn record_readiness_probe(&self) {

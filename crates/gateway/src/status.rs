@@ -7,10 +7,11 @@ use attestlog_client::Reader;
 use attestlog_config::GATEWAY_NAME;
 use attestlog_types::NodeIndex;
 use attestlog_types::health::{
-    HealthProblem, ProblemKind, SURVEY_TIMEOUT, describe_clock_offset, describe_problems, format_list,
+    HealthProblem, NodeSummary, ProblemKind, SURVEY_TIMEOUT, describe_clock_offset, describe_problems,
+    format_list,
 };
 use attestlog_types::protocol_version::get_supported_versions;
-use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, QueryReply};
+use attestlog_types::wire::{Answer, BlockSelector, NodeStatus, Query, QueryReply};
 use futures_util::future::join_all;
 
 /// How long a status request waits for a verified head before it reports `ready: false`.
@@ -73,14 +74,14 @@ pub(crate) async fn read_status(reader: &Reader, mut problems: Vec<HealthProblem
     QueryReply { height: status.head.map_or(0, |head| head.height), answer: Answer::Status(Box::new(status)) }
 }
 
-pub(crate) struct StatusReply {
-    pub status: NodeStatus,
+struct StatusReply {
+    status: NodeStatus,
     /// How far the node's time is ahead of the gateway's.
     clock_offset_us: Option<i128>,
 }
 
 /// Returns the replies of those `nodes` that answer within `SURVEY_TIMEOUT`.
-pub(crate) async fn read_node_statuses(
+async fn read_node_statuses(
     reader: &Reader,
     nodes: impl Iterator<Item = NodeIndex>,
 ) -> BTreeMap<NodeIndex, StatusReply> {
@@ -92,6 +93,22 @@ pub(crate) async fn read_node_statuses(
         Some((node, StatusReply { status, clock_offset_us }))
     }));
     replies.await.into_iter().flatten().collect()
+}
+
+pub(crate) async fn read_node_summaries(reader: &Reader) -> BTreeMap<NodeIndex, NodeSummary> {
+    let (committee, reader) = (reader.get_committee(), &reader.with_timeout(SURVEY_TIMEOUT));
+    let delays = join_all(committee.get_sequencers().map(|node| async move {
+        let Answer::Delays(delays) = reader.query_node(node, Query::Delays).await.ok()?.answer else {
+            return None;
+        };
+        Some((node, delays))
+    }));
+    let (replies, delays) = tokio::join!(read_node_statuses(reader, committee.get_nodes()), delays);
+    let mut delays = BTreeMap::from_iter(delays.into_iter().flatten());
+    let summarize = |(node, reply): (NodeIndex, StatusReply)| {
+        (node, NodeSummary::new(&reply.status, delays.remove(&node).unwrap_or_default()))
+    };
+    replies.into_iter().map(summarize).collect()
 }
 
 /// Returns the problems of `LEDGER_KINDS` that any sequencer claims, so that no single one can hide them.

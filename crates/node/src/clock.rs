@@ -144,6 +144,10 @@ impl SharedClock {
         }
     }
 
+    pub fn list_round_trips_us(&self) -> std::collections::BTreeMap<NodeIndex, u64> {
+        self.clock.lock().list_round_trips_us()
+    }
+
     pub fn find_problem(&self) -> Option<HealthProblem> {
         self.clock.lock().find_problem(MachineTime::read())
     }

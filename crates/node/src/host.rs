@@ -214,6 +214,7 @@ impl Host for NodeHost {
 
     fn observe_core(&mut self, core: &Core) {
         self.shared.record_network_statistics(&self.network);
+        self.shared.update_slow_nodes(core.list_sequencer_scores());
         self.shared.metrics.peers.record_budgets(&self.shared.replica.get_committee(), &self.network);
         let mut board = self.shared.status.lock();
         for (height, seen_height) in board.vote_heights.iter_mut().zip(core.get_last_vote_heights()) {

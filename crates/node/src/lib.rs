@@ -45,6 +45,7 @@ mod shared;
 mod startup;
 mod status;
 mod trace;
+mod vote_delays;
 mod work_queue;
 
 pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock, read_cluster_time_us};

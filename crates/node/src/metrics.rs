@@ -1,6 +1,7 @@
 //! Prometheus metrics. `docs/operations.md` lists them.
 
 mod capacity;
+mod delays;
 mod skipped_sequencers;
 
 use std::sync::atomic::AtomicU64;
@@ -16,6 +17,7 @@ use crate::peer_metrics::PeerMetrics;
 use crate::trace::TraceMetrics;
 
 use self::capacity::CapacityMetrics;
+use self::delays::DelayMetrics;
 use self::skipped_sequencers::SkippedSequencers;
 
 pub type Labels = [(&'static str, &'static str); 1];
@@ -85,6 +87,7 @@ pub struct Metrics {
     pub diverged: Gauge,
     pub forked: Gauge,
     pub liveness: Option<LivenessMetrics>,
+    pub delays: DelayMetrics,
     pub capacity: CapacityMetrics,
     pub skipped_sequencers: SkippedSequencers,
     pub log_missing_blocks: Gauge,
@@ -130,6 +133,7 @@ impl Metrics {
         REPORT_KINDS.iter().for_each(|kind| drop(reports.get_or_create(&[("kind", kind)])));
         Self {
             stage_seconds,
+            delays: DelayMetrics::new(registry),
             capacity: CapacityMetrics::new(registry),
             skipped_sequencers: SkippedSequencers::new(registry),
             reports,

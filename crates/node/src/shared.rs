@@ -45,6 +45,7 @@ pub struct Shared {
     pub metrics: Metrics,
     pub tracer: Arc<Tracer>,
     pub liveness: VerifierLiveness,
+    pub vote_delays: Mutex<crate::vote_delays::VoteDelays>,
     pub reports: ReportLog,
     pub status: Mutex<StatusBoard>,
     pub survey: PeerSurvey,

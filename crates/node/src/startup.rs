@@ -86,6 +86,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         replica: Arc::new(Replica::new(membership.clone(), store.reader, &store.recovered)),
         directory: directory.clone(),
         data_directory,
+        vote_delays: Default::default(),
         liveness: VerifierLiveness::new(&membership.committee, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),
         metrics,

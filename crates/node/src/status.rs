@@ -2,6 +2,7 @@
 
 mod problems;
 mod quorum;
+mod slow_nodes;
 mod survey;
 
 use std::time::{Duration, Instant};
@@ -10,7 +11,7 @@ use attestlog_clock::MachineTime;
 use attestlog_consensus::{CoreStatus, StallReason};
 use attestlog_ledger::CapacityUsage;
 use attestlog_network::{Lane, PeerNetwork};
-use attestlog_types::health::{HeadTracker, ProblemBoard};
+use attestlog_types::health::{HeadTracker, NodeDelay, ProblemBoard};
 use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::wire::{CatchUpProgress, NodeStatus};
 use attestlog_types::{Committee, VIEWS_PER_EPOCH};
@@ -47,6 +48,7 @@ pub struct StatusBoard {
     pub journal_write_start: Option<Instant>,
     /// The last one that this sequencer sent, or that this other node received.
     silence_report: Option<quorum::SilenceReport>,
+    slow_nodes: slow_nodes::SlowNodes,
     head: HeadTracker,
     /// As of the last housekeeping that found the ledger unlocked.
     capacity_usage: Option<CapacityUsage>,
@@ -105,6 +107,11 @@ impl Shared {
         }
     }
 
+    /// Only a sequencer knows any.
+    pub fn list_node_delays(&self) -> Vec<NodeDelay> {
+        self.status.lock().slow_nodes.delays.clone()
+    }
+
     /// An old copy of a data directory looks intact, and so passes no history gate. Its node votes, but an operator
     /// must not take it for one that has its blocks again.
     fn has_unsafe_gap(&self, board: &StatusBoard) -> bool {
@@ -146,6 +153,7 @@ impl Shared {
             self.refresh_liveness(liveness_metrics);
         }
 
+        metrics.delays.replace_series(committee, self.status.lock().slow_nodes.iter_members(committee));
         metrics.capacity.refresh_gauges(&self.replica);
         if let Ok(disk) = rustix::fs::statvfs(&self.data_directory) {
             metrics.disk_available_ratio.set(disk.f_bavail as f64 / disk.f_blocks.max(1) as f64);

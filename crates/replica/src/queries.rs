@@ -130,6 +130,7 @@ impl Replica {
             | Query::Reports
             | Query::Holdings
             | Query::Readiness
+            | Query::Delays
             | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("this node does not answer that query".into()));
             }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use strum::{IntoStaticStr, VariantArray};
 
+use crate::NodeIndex;
 use crate::wire::NodeStatus;
 
 /// The class of a problem, most fundamental first. Its name is a metric label that alerts select, so it
@@ -71,6 +72,8 @@ pub enum ProblemKind {
     NodeReport,
     /// The gateway's key lacks a permission that the scopes of a token need.
     MissingPermission,
+    /// A verifier votes late, or a sequencer yields, and has done so for several seconds.
+    SlowNode,
 }
 
 impl ProblemKind {
@@ -95,6 +98,7 @@ impl ProblemKind {
                 | Self::Maintenance
                 | Self::TlsCertificate
                 | Self::NodeReport
+                | Self::SlowNode
         )
     }
 }
@@ -151,19 +155,31 @@ pub static DROPPED_LOG_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
 /// How long a server waits for the nodes that it asks for their state.
 pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// What a node claims about itself.
+/// What a sequencer claims about a node's speed. `docs/health.md` defines the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeDelay {
+    pub node: NodeIndex,
+    /// A verifier's vote delay, or a sequencer's score.
+    pub delay_us: u64,
+    pub is_slow: bool,
+    pub is_yielding: bool,
+}
+
+/// What a node claims.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeSummary {
     /// The final height, while the node answers reads.
     pub height: Option<u64>,
     pub is_voting: bool,
     /// The most fundamental problem that blocks readiness.
     pub problem: Option<ProblemKind>,
+    pub delays: Vec<NodeDelay>,
 }
 
-impl From<&NodeStatus> for NodeSummary {
-    fn from(status: &NodeStatus) -> Self {
+impl NodeSummary {
+    pub fn new(status: &NodeStatus, delays: Vec<NodeDelay>) -> Self {
         Self {
+            delays,
             height: status.head.map(|head| head.height),
             is_voting: status.voting,
             problem: status.problems.iter().map(|problem| problem.kind).find(|kind| kind.blocks_readiness()),
@@ -181,7 +197,7 @@ impl NodeStatus {
 }
 
 /// Lets a node list the state of its peers.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum SurveyMessage {
     Request,
     Reply(NodeSummary),

@@ -10,7 +10,7 @@ from record_support import build_transfer, create_cluster
 
 DISSENTER, SEQUENCERS = "verifier-0", ("sequencer-0", "sequencer-1")
 # A stall can cost an honest sequencer its turns for minutes, and the gateway repeats the sequencers' problems.
-UNRELATED_KINDS = {"sequencer_skipped", "node_report"}
+UNRELATED_KINDS = {"sequencer_skipped", "slow_node", "node_report"}
 
 
 def restart_dissenter(cluster, binary):

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use attestlog_types::health::{NodeSummary, ProblemKind};
+use attestlog_types::health::{NodeDelay, NodeSummary, ProblemKind};
 use attestlog_types::{Committee, NodeIndex, Role};
 use axum::Json;
 use axum::extract::State;
@@ -52,6 +52,41 @@ struct Node {
     /// The kind of the first problem that fails the node's `/health/ready`.
     #[serde(skip_serializing_if = "Option::is_none")]
     problem: Option<&'static str>,
+    /// The sequencers' median of how late a verifier's votes arrive, or of the time by which a sequencer's stalls
+    /// delay a message.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    delay_us: Option<u64>,
+    /// The sequencer declines its turns, because another is faster.
+    yielding: bool,
+    /// For 10 s or more, the verifier's votes have been late or the sequencer has yielded.
+    slow: bool,
+}
+
+/// Returns by node the upper median of each field, so that fewer than half of the sequencers decide nothing.
+fn combine_delays(
+    committee: &Committee,
+    summaries: &BTreeMap<NodeIndex, NodeSummary>,
+) -> BTreeMap<NodeIndex, NodeDelay> {
+    let mut claims = BTreeMap::<NodeIndex, BTreeMap<NodeIndex, &NodeDelay>>::new();
+    for (sequencer, summary) in summaries.iter().filter(|(node, _)| committee.is_sequencer(**node)) {
+        summary.delays.iter().for_each(|it| _ = claims.entry(it.node).or_default().insert(*sequencer, it));
+    }
+    let combine_claims = |(node, claims): (NodeIndex, BTreeMap<_, &NodeDelay>)| {
+        let has_half =
+            |is_set: fn(&&&NodeDelay) -> bool| 2 * claims.values().filter(is_set).count() >= claims.len();
+        let mut delays_us = Vec::from_iter(claims.values().map(|claim| claim.delay_us));
+        let delay_us = *delays_us.select_nth_unstable(claims.len() / 2).1;
+        (
+            node,
+            NodeDelay {
+                node,
+                delay_us,
+                is_slow: has_half(|it| it.is_slow),
+                is_yielding: has_half(|it| it.is_yielding),
+            },
+        )
+    };
+    claims.into_iter().map(combine_claims).collect()
 }
 
 impl Nodes {
@@ -70,6 +105,7 @@ impl Nodes {
             Some(summary) if is_working(summary) && summary.is_voting => "voting",
             Some(_) => "not_ready",
         };
+        let delays = combine_delays(committee, summaries);
         let voters = committee.get_verifiers().filter(|node| get_state(*node) == "voting");
         let nodes = committee.get_nodes().map(|node| Node {
             name: committee.get_node(node).name.clone(),
@@ -78,6 +114,9 @@ impl Nodes {
             state: get_state(node),
             height: summaries.get(&node).and_then(|summary| summary.height),
             problem: summaries.get(&node).and_then(|summary| summary.problem).map(ProblemKind::get_name),
+            delay_us: delays.get(&node).map(|delay| delay.delay_us),
+            yielding: delays.get(&node).is_some_and(|delay| delay.is_yielding),
+            slow: delays.get(&node).is_some_and(|delay| delay.is_slow),
         });
         Self {
             epoch: committee.epoch,

@@ -1,6 +1,9 @@
 //! The binary reads of the client protocol, for tools that verify raw blocks and reach only HTTP.
 
-use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame};
+use attestlog_types::health::ProblemKind;
+use attestlog_types::wire::{
+    Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame,
+};
 use axum::extract::State;
 use bytes::Bytes;
 use serde::Deserialize;
@@ -45,7 +48,12 @@ pub(super) async fn run_query(
         }
         _slot = Some(acquire_read_slot(class).await?);
     }
-    Ok(encode_frame(&state.get_service().run_query(min_height, query).await))
+    let mut reply = state.get_service().run_query(min_height, query).await;
+    if let Ok(QueryReply { answer: Answer::Status(status), .. }) = &mut reply {
+        // The packages of release 0.3.0 need the status to notice a restored log, and cannot decode this kind.
+        status.problems.retain(|problem| problem.kind != ProblemKind::SlowNode);
+    }
+    Ok(encode_frame(&reply))
 }
 
 /// Does the waiting of `query`, so that it holds no slot meanwhile.

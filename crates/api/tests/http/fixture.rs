@@ -215,7 +215,16 @@ impl MockService {
 #[async_trait]
 impl QueryService for MockService {
     async fn survey_nodes(&self) -> BTreeMap<NodeIndex, NodeSummary> {
-        [(0, NodeSummary { height: Some(2), is_voting: false, problem: Some(ProblemKind::Replay) })].into()
+        [(
+            0,
+            NodeSummary {
+                height: Some(2),
+                is_voting: false,
+                problem: Some(ProblemKind::Replay),
+                delays: Vec::new(),
+            },
+        )]
+        .into()
     }
 
     async fn run_query(&self, min_height: u64, query: Query) -> Result<QueryReply, QueryError> {

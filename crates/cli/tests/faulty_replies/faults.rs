@@ -113,6 +113,7 @@ fn omit_content(answer: &mut Answer) {
         | Answer::Status(_)
         | Answer::Holdings(_)
         | Answer::Readiness(_)
+        | Answer::Delays(_)
         | Answer::Traces(_) => {}
     }
 }

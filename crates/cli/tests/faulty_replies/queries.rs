@@ -92,6 +92,7 @@ pub fn classify_kind(kind: &Query, scenario: &Scenario) -> Handling {
         | Query::CommitHeight
         | Query::CommitStatement { .. }
         | Query::Readiness
+        | Query::Delays
         | Query::Traces { .. }
         | Query::RenewalSignature { .. }
         | Query::HeaderPath { .. } => return Handling::Refused,
@@ -128,6 +129,7 @@ pub fn change_subject(query: &Query) -> Query {
         | Query::Holdings
         | Query::CommitHeight
         | Query::Readiness
+        | Query::Delays
         | Query::Traces { .. } => {}
     }
     other

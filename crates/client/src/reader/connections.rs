@@ -64,6 +64,7 @@ impl Connections {
                 | Query::Reports
                 | Query::CommitHeight
                 | Query::Holdings
+                | Query::Delays
                 | Query::Traces { .. }
                 | Query::EpochProofs { .. }
         );

@@ -329,6 +329,7 @@ impl Chain {
             | Query::Status
             | Query::Reports
             | Query::Holdings
+            | Query::Delays
             | Query::Traces { .. } => {
                 return Err(QueryError::Unavailable("not mocked".into()));
             }

@@ -25,6 +25,7 @@ impl Shared {
             None => Some(HealthProblem::new(ProblemKind::Starting, "loading the state")),
         });
         problems.extend(board.core.and_then(find_quarantine_problem));
+        problems.extend(board.slow_nodes.find_problem(&self.replica.get_committee()));
         if board.core.is_some_and(|core| core.ready) && self.has_unsafe_gap(board) {
             let message =
                 "this node lacks blocks that too few reachable nodes hold; it votes and answers meanwhile";

@@ -34,10 +34,14 @@ impl PeerSurvey {
 }
 
 impl Shared {
+    fn build_summary(&self) -> NodeSummary {
+        NodeSummary::new(&self.build_status(), self.list_node_delays())
+    }
+
     pub fn handle_survey_message(&self, peer: NodeIndex, message: SurveyMessage) {
         match message {
             SurveyMessage::Request => {
-                self.survey.send_message([peer], SurveyMessage::Reply((&self.build_status()).into()))
+                self.survey.send_message([peer], SurveyMessage::Reply(self.build_summary()))
             }
             SurveyMessage::Reply(summary) => {
                 self.survey.replies.send_modify(|replies| _ = replies.insert(peer, (Instant::now(), summary)))
@@ -52,12 +56,15 @@ impl Shared {
         let mut receiver = self.survey.replies.subscribe();
         self.survey.send_message(peers.iter().copied(), SurveyMessage::Request);
         let find_summary = |replies: &BTreeMap<_, (Instant, NodeSummary)>, peer: &NodeIndex| {
-            replies.get(peer).filter(|(time, _)| *time >= start_time).map(|(_, summary)| (*peer, *summary))
+            replies
+                .get(peer)
+                .filter(|(time, _)| *time >= start_time)
+                .map(|(_, summary)| (*peer, summary.clone()))
         };
         let waiting =
             receiver.wait_for(|replies| peers.iter().all(|peer| find_summary(replies, peer).is_some()));
         drop(tokio::time::timeout(SURVEY_TIMEOUT, waiting).await);
-        let own_summary = (own_node, (&self.build_status()).into());
+        let own_summary = (own_node, self.build_summary());
         let replies = receiver.borrow();
         peers.iter().filter_map(|peer| find_summary(&replies, peer)).chain([own_summary]).collect()
     }
