@@ -147,8 +147,13 @@ impl ClusterTraces {
         let replier = self.find_hop(sample, Some(reply.sequencer), None);
         let previous = if origin.offset_us.is_some() { &origin } else { &replier };
         let leader = self.find_hop(sample, builder.map(|(node, _)| *node), Some(previous));
-        let attester = self.find_hop(sample, leader.block.and_then(|it| it.last_attester), Some(&leader));
-        let committer = self.find_hop(sample, leader.block.and_then(|it| it.last_committer), Some(&leader));
+        // A node that formed a certificate from votes did not wait for the leader's.
+        let find_last_committer = |hop: &Hop| hop.block?.last_committer;
+        let find_last_attester = |hop: &Hop| hop.block?.last_attester;
+        let certifier = if find_last_committer(&replier).is_some() { &replier } else { &leader };
+        let committer = self.find_hop(sample, find_last_committer(certifier), Some(&leader));
+        let locker = if find_last_attester(&committer).is_some() { &committer } else { &leader };
+        let attester = self.find_hop(sample, find_last_attester(locker), Some(&leader));
 
         let convert_instant = |time| Microseconds::from(self.convert_instant(time));
         let find_send_time = |hop: &Hop| send.find_send_time(hop.node?).map(convert_instant);
@@ -171,13 +176,13 @@ impl ClusterTraces {
             (Stage::VerifierExecution, attester.find_block_time(BlockEvent::Executed)),
             (Stage::AttestSync, attester.find_block_time(BlockEvent::AttestSynced)),
             (Stage::AttestSend, attester.find_block_time(BlockEvent::AttestSent)),
-            (Stage::AttestNetwork, leader.find_block_time(BlockEvent::AttestQuorum)),
-            (Stage::LockAssembly, leader.find_block_time(BlockEvent::Locked)),
+            (Stage::AttestNetwork, locker.find_block_time(BlockEvent::AttestQuorum)),
+            (Stage::LockAssembly, locker.find_block_time(BlockEvent::Locked)),
             (Stage::LockNetwork, committer.find_block_time(BlockEvent::Locked)),
             (Stage::CommitSync, committer.find_block_time(BlockEvent::CommitSynced)),
             (Stage::CommitSend, committer.find_block_time(BlockEvent::CommitSent)),
-            (Stage::CommitNetwork, leader.find_block_time(BlockEvent::CommitQuorum)),
-            (Stage::CertificateAssembly, leader.find_block_time(BlockEvent::Certified)),
+            (Stage::CommitNetwork, certifier.find_block_time(BlockEvent::CommitQuorum)),
+            (Stage::CertificateAssembly, certifier.find_block_time(BlockEvent::Certified)),
             (Stage::CertificateNetwork, replier.find_block_time(BlockEvent::Certified)),
             (Stage::Publication, published_us),
             // If the first origin sends no receipt, the copy that gets one can follow the block.

@@ -105,6 +105,27 @@ fn stages_do_not_depend_on_the_offsets_of_the_clocks() {
 }
 
 #[test]
+fn path_omits_the_leader_where_others_form_the_certificates() {
+    let mut scenario = Scenario::new();
+    let mut set_quorum = |node, event: BlockEvent, time_ms| {
+        let block = scenario.nodes.get_mut(&node).unwrap().blocks.get_mut(&BLOCK).unwrap();
+        block.times_us[event as usize] = Some(read_clock(node, time_ms));
+        let is_lock = event as usize == BlockEvent::AttestQuorum as usize;
+        *if is_lock { &mut block.last_attester } else { &mut block.last_committer } = Some(VERIFIER);
+    };
+    set_quorum(VERIFIER, BlockEvent::AttestQuorum, 29);
+    set_quorum(ORIGIN, BlockEvent::CommitQuorum, 34);
+    // Only the proposal now relates the leader's clock to the others.
+    for node in [ORIGIN, VERIFIER] {
+        let block = scenario.nodes.get_mut(&node).unwrap().blocks.get_mut(&BLOCK).unwrap();
+        block.times_us[BlockEvent::Received as usize] = Some(read_clock(node, 15));
+    }
+    let stages_ms = scenario.trace_payment().stages_ms;
+    assert_eq!((stages_ms[&Stage::LockNetwork], stages_ms[&Stage::CertificateNetwork]), (0.0, 0.0));
+    assert_eq!((stages_ms[&Stage::LockAssembly], stages_ms[&Stage::CertificateAssembly]), (1.0, 1.0));
+}
+
+#[test]
 fn time_around_a_node_without_an_answer_is_unattributed() {
     for (node, expected_ms) in [(VERIFIER, 18.0), (LEADER, 29.0), (ORIGIN, 35.0)] {
         let mut scenario = Scenario::new();
