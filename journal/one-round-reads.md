@@ -6,7 +6,7 @@ On 35 machines at 25,000 transfers/s and 50,000 reads/s, release 0.3.0 had a rea
 30 ms apart. A read waits for a round, a certificate and a balance query. Reading the code showed four causes:
 
 1. The query went to a node chosen by the height alone. A slow verifier got its share, and was replaced only after 50 ms.
-2. That node could be in another site. That showed only in the tail, probably because a remote node's first query, with its check of the log, took over 50 ms and demoted it for 5 s.
+2. That node could be in another site. That doubled the median on separate machines, and only the tail on one machine.
 3. A round asked the highest stakes, however slow, and hedged after a fixed 25 ms. Across sites every round therefore asked all 31 verifiers.
 4. Hedges had no limit, and reached the sequencers.
 
@@ -34,7 +34,7 @@ A round has no early hedge of its own. Under load the next round starts 4 ms lat
 Silence no longer demotes a verifier in rounds. A false high height still does, but only if the round was then confirmed at a lower one. The old rule also
 demoted every honest verifier whenever a certificate was 25 ms late, which would now have put the slow ones first.
 
-## Measurements
+## On one machine
 
 31 verifiers with the stakes 1 to 31, 4 sequencers and one load process, each in its own network namespace, on 16 shared cores with data on tmpfs. A TUN relay delays
 packets for a round trip of 2.2 ms in a site and 30 ms between sites. The load is 2,000 transfers/s of real traffic with keys, from 8 submitters, and 6,300 reads/s:
@@ -73,3 +73,21 @@ Each change by itself, in one site with slow verifiers, one run each. The base h
 - The earlier hedge for certificates is within the noise here, because receipts bring this process certificates from several sequencers. It is kept by reasoning, for a process that only reads.
 - With a slow sequencer the wait for the certificate had a p99 of 24 ms. No choice of nodes helps while one sequencer collects the `Commit` votes.
 - A node checks a multiproof once, after merging its paths. An earlier profile at 200,000 reads/s had a verifier at 0.34 and 0.31 cores against 0.42. It was not measured again.
+
+## On separate machines
+
+The whole job on 35 machines of 4 cores, without AVX-512, and four load hosts: 25,000 transfers/s and 50,000 reads/s, for 12 to 20 s. The binary had these changes and
+the consensus of 0.3.0. The runs in one site alternated; across sites, those of 0.3.0 came a few minutes earlier. Cells are p50/p99 in ms.
+
+| Sites | Variant | Reads | Payments | A load host's thousand packets/s | Its MB/s | Cores withheld from the worst load host |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3.0 | 13.8/37.6, 14.5/33.3 | 37/82, 41/76 | 20.6, 20.8 | 17, 18 | 1.0, 0.4 |
+| 1 | **Now** | 13.5/28.3, 14.1/29.2 | 40/77, 46/81 | 18.7, 20.7 | 18, 19 | 0.7, 0.2 |
+| 1 | Each query goes to two nodes | 12.1/26.4, 13.3/26.9 | 38/74, 42/71 | 18.8, 20.5 | 28, 29 | 0.3, 0.1 |
+| 4 | 0.3.0 | 67/108, 66/92 | 138/206, 133/194 | | | 2.2, 0.3 |
+| 4 | **Now** | 38/54, 38/48 | 137/213, 135/197 | | | 1.2, 0.5 |
+
+- Across sites p99 is 0.51 times that of 0.3.0. **In one site it is 0.81 times, which misses the target of 0.6.** Payments gained nothing, and the packets fell by at most a tenth.
+- The steps of a read were not timed there. The second copy hides nearly every slow server and gains only 2 ms, so the rest is the quorum, the certificate or the load host.
+- That copy also doubles the proofs and their bytes, which was judged too much for 2 ms. The commit "Send each balance query to two nodes at once" (6e656ce2) holds it.
+- A first series is left out: its load hosts lost 5 of 8 cores, and every binary's reads had a p99 of 270 to 690 ms.
