@@ -30,7 +30,7 @@ the compiled third-party crates of an earlier run. The Rust tests' build was tak
 | Rust tests and doctests | 52 | 516 | 616 | 416 | 322 | |
 | Simulator and model check | 3 | 516 | 843 | 405 | 943 | |
 
-With 28 s for the Python tools it took **14.5 minutes**, and three jobs failed (below). The simulator aborted after 104 of its 181 tests; all of them
+With 28 s for the Python tools it took **14.5 minutes**, and three jobs failed (below). The simulator aborted after 104 of about 180 tests; all of them
 take about 1,800 s of CPU. The last column is from an earlier run under the same load, in which the cold builds ended after 290 s.
 
 A cold run should need about 16,000 s of CPU, so 32 cores need at least 8.3 minutes. The queue needs about as long after the builds. The estimate for an
@@ -43,7 +43,7 @@ The changes were not timed separately. These figures follow from the table.
 | Change | Gain |
 | --- | --- |
 | Python tests and cases in one queue, by test instead of by file | 20 minutes became 10.5 |
-| The Rust tests and their build beside that queue | They add 28 s to the end, where the tests alone took 8 minutes |
+| The Rust tests and their build beside that queue | The tests alone took 8 minutes. Now all but the simulator end before the queue does. |
 | The two binaries in separate target directories | The tests start after 3 minutes (5 when cold), not 8. It costs about 450 s of CPU. |
 | Stored data instead of two builds of earlier releases | Two cold builds, presumably about 1,000 s of CPU each |
 | Seeds on 4 threads for each test | No CPU. It shortens the simulator's longest tests, which now run 245 seeds at two protocol versions. |
