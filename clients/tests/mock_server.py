@@ -17,8 +17,10 @@ from proof_builder import (
     build_block,
     build_epoch_confirmation,
     build_finality,
+    compute_hash,
     encode_header,
     encode_list,
+    sign_as_quorum,
 )
 
 CLOSE_CONNECTION = object()
@@ -75,7 +77,7 @@ def confirm_epoch(request, signers=(0, 1, 2), **options):
 
 
 def prove_freshness(request):
-    """The mocks' genesis has protocol version 2, under which a confirmed epoch replaces the proof."""
+    """The default, under which a fresh read fails. `serve_log` signs the rounds."""
     return 503
 
 
@@ -180,6 +182,12 @@ class MockLog:
         prefix.headers, prefix.blocks = self.headers[: height + 1], self.blocks[: height + 1]
         return prefix
 
+    def prove_freshness(self, request):
+        nonces, head = encode_list([request.body[9:]]), self.headers[-1]
+        bound = struct.pack("<QQ", head.height, head.timestamp_us)
+        statements = sign_as_quorum("commit-statement", 3, compute_hash("freshness-challenge", nonces, 3), bound)
+        return encode_answer("FreshnessProof", bytes(8) + nonces + statements)
+
     def get_reply(self, request):
         if request.query == "Blocks":
             blocks = self.blocks[struct.unpack_from("<Q", request.body, 9)[0] :]
@@ -191,3 +199,8 @@ class MockLog:
         else:
             header = self.headers[value if selector == "Height" else -1]
         return encode_answer("Finality", build_finality(header) if header.height else encode_header(header) + bytes(5))
+
+
+def serve_log(start_server, log, get_reply=None):
+    """Starts a server whose freshness rounds state the head of `log`."""
+    return start_server(get_reply=get_reply or log.get_reply, prove_freshness=log.prove_freshness)

@@ -71,6 +71,11 @@ def build_finality(*headers, signers=(0, 1, 2), phase=1, cluster_id=None, sign=s
     return encoded[0] + encode_list(encoded[1:]) + b"\1" + vote + encode_list(signatures)
 
 
+def sign_as_quorum(tag, version, payload, fields=b""):
+    digest = compute_digest(tag, GENESIS.cluster_id, payload + fields, version)
+    return encode_list([struct.pack("<H", index) + fields + sign_digest(index, digest) for index in range(3)])
+
+
 def build_header(parent=GENESIS.header, **fields):
     parent_hash = compute_hash("header", encode_header(parent))
     child = parent._replace(height=parent.height + 1, parent_hash=parent_hash, entry_count=0)

@@ -6,21 +6,18 @@ import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from types import SimpleNamespace
 
 import pytest
 from attestlog import LogDivergedError, UnavailableError, create_transfer
-from mock_server import SELECTORS, MockLog, create_client, encode_answer, serve_proofs
+from mock_server import SELECTORS, MockLog, create_client, encode_answer, serve_log, serve_proofs
 from proof_builder import (
-    GENESIS,
     build_header,
     build_proof,
-    compute_digest,
     compute_hash,
     encode_header,
     encode_list,
-    sign_digest,
+    sign_as_quorum,
 )
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
@@ -51,7 +48,7 @@ def withhold_old_headers(log, reply):
 @pytest.mark.parametrize(("earlier_count", "later_count"), [(12, 0), (1, 80)])
 def test_longer_pauses_do_not_hide_a_restore(start_server, earlier_count, later_count):
     log = MockLog()
-    client = create_client(start_server(get_reply=log.get_reply))
+    client = create_client(serve_log(start_server, log))
     for _ in range(earlier_count):
         append_after_pause(log, client, LONG_PAUSE_US)
     drop_last_block(log, client)
@@ -63,8 +60,8 @@ def test_longer_pauses_do_not_hide_a_restore(start_server, earlier_count, later_
 
 def test_server_that_lacks_the_dropped_block_does_not_hide_a_restore(start_server):
     log = MockLog()
-    pruned_server = start_server(get_reply=withhold_old_headers(log, PRUNED_REPLY))
-    client = create_client(pruned_server, nodes=[start_server(get_reply=log.get_reply)])
+    pruned_server = serve_log(start_server, log, withhold_old_headers(log, PRUNED_REPLY))
+    client = create_client(pruned_server, nodes=[serve_log(start_server, log)])
     append_after_pause(log, client, 0)
     drop_last_block(log, client)
     with pytest.raises(LogDivergedError):
@@ -109,7 +106,7 @@ def test_concurrent_lookups_share_one_check(start_server):
 
 def test_read_does_not_need_an_old_header_whose_holder_is_down(start_server):
     log = MockLog()
-    client = create_client(start_server(get_reply=withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
+    client = create_client(serve_log(start_server, log, withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
     for _ in range(2):
         append_after_pause(log, client, LONG_PAUSE_US)
     assert [client.read_head().height for _ in range(2)] == [2, 2]
@@ -117,23 +114,11 @@ def test_read_does_not_need_an_old_header_whose_holder_is_down(start_server):
 
 def test_passing_failure_of_the_check_fails_the_read(start_server):
     log = MockLog()
-    client = create_client(start_server(get_reply=withhold_old_headers(log, UNAVAILABLE_REPLY)))
+    client = create_client(serve_log(start_server, log, withhold_old_headers(log, UNAVAILABLE_REPLY)))
     append_after_pause(log, client, 0)
     drop_last_block(log, client)
     with pytest.raises(UnavailableError):
         client.read_head(timeout=0.3)
-
-
-def sign_as_quorum(tag, version, payload, fields=b""):
-    digest = compute_digest(tag, GENESIS.cluster_id, payload + fields, version)
-    return encode_list([struct.pack("<H", index) + fields + sign_digest(index, digest) for index in range(3)])
-
-
-def prove_freshness(log, request):
-    nonces, head = encode_list([request.body[9:]]), log.headers[-1]
-    bound = struct.pack("<QQ", head.height, head.timestamp_us)
-    statements = sign_as_quorum("commit-statement", 3, compute_hash("freshness-challenge", nonces, 3), bound)
-    return encode_answer("FreshnessProof", bytes(8) + nonces + statements)
 
 
 @pytest.mark.parametrize("lead_us", [LONG_PAUSE_US, pytest.param(SHORT_PAUSE_US, marks=KNOWN_ISSUE)])
@@ -145,7 +130,7 @@ def test_new_client_refuses_a_replaced_log_that_was_dated_ahead(start_server, le
     replaced_log = log.copy_prefix(1)
     replaced_log.times_us = itertools.count(log.headers[-1].timestamp_us + lead_us)
     replaced_log.append_blocks(1, 1)
-    server = start_server(get_reply=get_reply, prove_freshness=partial(prove_freshness, log))
+    server = serve_log(start_server, log, get_reply)
     # A busy machine may reach the timeout before the answer.
     while not any(request.query == "HeaderConfirmations" for request in server.requests):
         with pytest.raises(UnavailableError):
@@ -157,7 +142,7 @@ def test_signed_round_below_a_verified_block_shows_a_restore(start_server):
         return log.get_reply(request) if struct.unpack_from("<Q", request.body)[0] <= log.headers[-1].height else 503
 
     log = MockLog(1, 1, 1)
-    client = create_client(start_server(get_reply=get_reply, prove_freshness=partial(prove_freshness, log)), timeout=5)
+    client = create_client(serve_log(start_server, log, get_reply), timeout=5)
     assert client.read_head().height == 3
     log.restore_height(1)
     with pytest.raises(LogDivergedError):
@@ -172,7 +157,7 @@ def test_restore_is_noticed_if_the_lost_blocks_were_dated_ahead(start_server):
         return encode_answer("HeaderConfirmations", sign_as_quorum("header-confirmation", 2, block_hash))
 
     log = MockLog(1)
-    client = create_client(start_server(get_reply=get_reply), timeout=5)
+    client = create_client(serve_log(start_server, log, get_reply), timeout=5)
     append_after_pause(log, client, LONG_PAUSE_US)
     log.restore_height(1)
     append_after_pause(log, client, -LONG_PAUSE_US // 2, block_count=2)
@@ -186,7 +171,7 @@ def test_follower_with_a_pruned_cursor_stops_at_retained_replacements(start_serv
         return POSSIBLY_PRUNED_REPLY if is_pruned else log.get_reply(request)
 
     log, pruned_height = MockLog(1, 1), 0
-    server = start_server(get_reply=get_reply)
+    server = serve_log(start_server, log, get_reply)
     follower = create_client(server).follow_log(1)
     next(follower)
     log.restore_height(1)
@@ -207,7 +192,7 @@ def test_follower_whose_last_position_is_pruned_notices_a_restore(start_server, 
         return PRUNED_REPLY if is_pruned else log.get_reply(request)
 
     log, pruned_height = MockLog(1, 1), 0
-    server = start_server(get_reply=get_reply)
+    server = serve_log(start_server, log, get_reply)
     follower = create_client(server).follow_log(1)
     next(follower)
     log.restore_height(1)
@@ -220,7 +205,7 @@ def test_follower_whose_last_position_is_pruned_notices_a_restore(start_server, 
 @pytest.mark.parametrize("gap_length", [0, pytest.param(1, marks=KNOWN_ISSUE)])
 def test_restore_is_noticed_while_the_holder_of_the_replaced_height_is_down(start_server, gap_length):
     log = MockLog()
-    client = create_client(start_server(get_reply=withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
+    client = create_client(serve_log(start_server, log, withhold_old_headers(log, POSSIBLY_PRUNED_REPLY)))
     append_after_pause(log, client, 0)
     drop_last_block(log, client, block_count=2 + gap_length)
     with pytest.raises(LogDivergedError):
@@ -246,8 +231,12 @@ def test_renewal_confirms_no_receipt_whose_holder_is_down(start_server):
         return encode_answer("Finality", proof.finality) if is_head else POSSIBLY_PRUNED_REPLY
 
     proof = build_proof(create_transfer(1, 2, 3))
-    with pytest.raises(UnavailableError):
-        create_client(start_server(get_reply=get_reply), timeout=1).renew_receipt(proof.encode_range_receipt())
+    # The log's head has the height and the time of the proof's header.
+    server = serve_log(start_server, MockLog(1), get_reply)
+    # A busy machine may reach the timeout before the client asks for the receipt's height.
+    while not any(SELECTORS[request.body[9]] == "Height" for request in server.requests):
+        with pytest.raises(UnavailableError):
+            create_client(server, timeout=1).renew_receipt(proof.encode_range_receipt())
 
 
 def test_node_that_cannot_decode_a_signed_round_is_unavailable(start_server):

@@ -19,7 +19,7 @@ from attestlog import AsyncClient, Client, Cursor, Kind, LogDivergedError, Opera
 from attestlog._messages import Reader, call_function
 from drivers import get_python_environment
 from environment import require_library
-from mock_server import CLOSE_CONNECTION, MockLog, create_client, serve_proofs
+from mock_server import CLOSE_CONNECTION, MockLog, create_client, serve_log, serve_proofs
 from proof_builder import GENESIS, build_proof
 
 from harness.cluster import wait_until
@@ -167,7 +167,7 @@ def take_positions(follower, count):
 @pytest.mark.parametrize("new_blocks", [[0], [2, 2, 5], [0, 0, 0, 9]], ids=["shorter", "same-positions", "later"])
 def test_running_follower_stops_when_delivered_entries_are_lost(start_server, new_blocks):
     log = MockLog(2, 2, 2)
-    follower = create_client(start_server(get_reply=log.get_reply)).follow_log()
+    follower = create_client(serve_log(start_server, log)).follow_log()
     assert take_positions(follower, 6) == list(range(6))
     log.restore_height(1)
     log.append_blocks(*new_blocks)
@@ -179,7 +179,7 @@ def test_running_follower_stops_when_delivered_entries_are_lost(start_server, ne
 @pytest.mark.parametrize(("new_blocks", "expected"), [([0, 1, 1], [2, 3]), ([1], [2])])
 def test_follower_continues_when_only_empty_blocks_are_lost(start_server, new_blocks, expected):
     log = MockLog(2, 0, 0)
-    follower = create_client(start_server(get_reply=log.get_reply)).follow_log()
+    follower = create_client(serve_log(start_server, log)).follow_log()
     assert take_positions(follower, 2) == [0, 1]
     log.restore_height(1)
     log.append_blocks(*new_blocks)
@@ -188,7 +188,7 @@ def test_follower_continues_when_only_empty_blocks_are_lost(start_server, new_bl
 
 def test_cursor_resumes_inside_a_block_despite_a_lagging_server(start_server):
     log = MockLog(1, 0, 3, 0, 1)
-    lagging, current = start_server(get_reply=log.copy_prefix(1).get_reply), start_server(get_reply=log.get_reply)
+    lagging, current = start_server(get_reply=log.copy_prefix(1).get_reply), serve_log(start_server, log)
     cursor, positions = Cursor(1), []
     for _ in range(4):
         follower = create_client(lagging, current).follow_log(cursor=Cursor.deserialize(cursor.serialize()))
@@ -201,7 +201,7 @@ def test_cursor_resumes_inside_a_block_despite_a_lagging_server(start_server):
 
 @pytest.mark.parametrize(("entry_counts", "message"), [([1, 1], "parent_hash"), ([1], "another block at height 1")])
 def test_chain_that_does_not_descend_from_start_is_rejected(start_server, entry_counts, message):
-    server = start_server(get_reply=MockLog(*entry_counts).get_reply)
+    server = serve_log(start_server, MockLog(*entry_counts))
     with pytest.raises(attestlog.VerificationError, match=message):
         create_client(server).verify_chain(MockLog(1).headers[1])
 

@@ -7,7 +7,7 @@ from uuid import UUID
 import pytest
 from attestlog import Result, create_transfer
 from drivers import ClientError, get_statuses
-from mock_server import CLOSE_CONNECTION, Evidence, MockLog, serve_proofs
+from mock_server import CLOSE_CONNECTION, Evidence, MockLog, serve_log, serve_proofs
 from proof_builder import GENESIS, build_absence, build_proof, build_receipt, encode_entry, flip_bit
 
 TRANSFER, OTHER = create_transfer(1, 2, 250), create_transfer(1, 2, 250)
@@ -219,14 +219,14 @@ def test_follower_gets_every_entry_despite_a_faulty_server(driver, start_server,
             )
         return log.get_reply(request).replace(log.blocks[1], flip_bit(log.blocks[1], -1))
 
-    client = driver.create_client(start_server(get_reply=get_false_reply), start_server(get_reply=log.get_reply))
+    client = driver.create_client(start_server(get_reply=get_false_reply), serve_log(start_server, log))
     assert client.follow_log(1, 2)[1] == [1, 2]
 
 
 @pytest.mark.parametrize("new_blocks", [[0], [2, 2, 5], [0, 0, 0, 9]], ids=["shorter", "same-positions", "later"])
 def test_resumed_follower_stops_when_delivered_entries_are_lost(driver, start_server, new_blocks):
     log = MockLog(2, 2, 2)
-    client = driver.create_client(start_server(get_reply=log.get_reply))
+    client = driver.create_client(serve_log(start_server, log))
     cursor, positions = client.follow_log(0, 6)
     assert positions == list(range(6))
     log.restore_height(1)
