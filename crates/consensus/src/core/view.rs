@@ -162,8 +162,7 @@ impl Core {
             &self.divergence,
             previous_view,
         );
-        self.yielding
-            .record_ended_view(&self.protocol, self.context.committee.get_view_sequencer(previous_view));
+        self.yielding.record_ended_view(&self.context, &self.protocol, previous_view);
         let has_failed = !std::mem::take(&mut self.protocol.view.has_finality);
         self.protocol.view.failed_view_count =
             if has_failed { self.protocol.view.failed_view_count + 1 } else { 0 };

@@ -2,7 +2,7 @@
 //!
 //! This needs no agreement, because a sequencer may always decline a view.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::{Committee, NodeIndex, Role};
 
@@ -25,6 +25,8 @@ pub(super) struct YieldState {
     finality_latency: RecentMinimum,
     /// By verifier, the leader that it last called slow, and when.
     slow_statements: BTreeMap<NodeIndex, (NodeIndex, u64)>,
+    /// The sequencers whose last turn finalized nothing. One that cannot lead is idle, and so has the best score.
+    failed_leaders: BTreeSet<NodeIndex>,
 }
 
 impl YieldState {
@@ -40,6 +42,7 @@ impl YieldState {
             probe_due_us: None,
             finality_latency: RecentMinimum::default(),
             slow_statements: BTreeMap::new(),
+            failed_leaders: BTreeSet::new(),
         }
     }
 
@@ -69,8 +72,13 @@ impl YieldState {
         self.slow_statements.insert(verifier, (leader, context.clock.get_now_us()));
     }
 
-    /// Call it before the state of the view that `leader` has ended is reset.
-    pub fn record_ended_view(&mut self, protocol: &ProtocolState, leader: NodeIndex) {
+    /// Call it before the state of the ended `view` is reset.
+    pub fn record_ended_view(&mut self, context: &Context, protocol: &ProtocolState, view: u64) {
+        let leader = context.committee.get_view_sequencer(view);
+        let has_declined = protocol.is_yielding(leader) || protocol.has_sequencer_ended(context, view);
+        if !protocol.view.has_finality && !has_declined && context.is_sequencer_live(leader) {
+            self.failed_leaders.insert(leader);
+        }
         if protocol.view.has_finality && protocol.is_yielding(leader) {
             self.scores.record_yielded_term();
         }
@@ -107,7 +115,10 @@ impl YieldState {
             |sequencer| protocol.iter_skipped_sequencers(context).any(|(other, _)| other == sequencer);
         let min_arrival_us = now_us.saturating_sub(3 * context.config.heartbeat_interval_us);
         self.scores.iter_faster_sequencers(min_arrival_us).any(|sequencer| {
-            context.is_sequencer_live(sequencer) && !is_listed(sequencer) && !is_called_slow(sequencer)
+            context.is_sequencer_live(sequencer)
+                && !self.failed_leaders.contains(&sequencer)
+                && !is_listed(sequencer)
+                && !is_called_slow(sequencer)
         })
     }
 }
@@ -124,6 +135,9 @@ impl Core {
     pub(super) fn advance_yielding(&mut self) {
         let Self { context, protocol, yielding, .. } = self;
         let previous = yielding.scores.own;
+        if protocol.view.has_finality {
+            yielding.failed_leaders.remove(&protocol.get_view_sequencer(context));
+        }
         yielding.send_probes(context, protocol);
         if let Some(stall_us) = yielding.probe.take_stall_us(context.clock.get_now_us()) {
             #[cfg(feature = "fault-injection")]

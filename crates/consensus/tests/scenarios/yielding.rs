@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use attestlog_consensus::{ComplaintReason, CoreConfig, Message};
+use attestlog_consensus::{ComplaintReason, CoreConfig, Input, Message};
 use attestlog_types::NodeIndex;
 use attestlog_types::testing::TestCluster;
 
@@ -13,10 +13,15 @@ use crate::reputation::{delay_locks, find_skip_reason};
 
 /// Returns a cluster at the start of its first long term.
 fn start_long_terms(load_interval_us: u64) -> Cluster {
-    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), CoreConfig::default(), 0);
+    start_long_terms_with(4, load_interval_us)
+}
+
+fn start_long_terms_with(sequencer_count: usize, load_interval_us: u64) -> Cluster {
+    let mut cluster =
+        Cluster::start_with(TestCluster::new(&[1; 4], sequencer_count, 1), CoreConfig::default(), 0);
     cluster.load_interval_us = None;
     let first_view = cluster.get_view();
-    cluster.wait_until(15 * SECOND, |cluster| cluster.get_view() >= first_view + 4);
+    cluster.wait_until(15 * SECOND, |cluster| cluster.get_view() >= first_view + sequencer_count as u64);
     cluster.load_interval_us = Some(load_interval_us);
     cluster.run_for(300 * MS);
     cluster
@@ -173,4 +178,56 @@ fn restarted_verifier_shortens_the_terms_of_one_cycle() {
     cluster.wait_until(500 * MS, |cluster| cluster.get_status(0).voting);
     cluster.run_for(15 * SECOND);
     assert_eq!(cluster.get_view(), view + 6);
+}
+
+/// Stalls the leader for 8 s. It may yield once, in the first 2 s.
+fn require_stalling_leader_keeps_its_view(cluster: &mut Cluster) {
+    let leader = cluster.get_sequencer(0);
+    stall_nodes(cluster, &[leader], 70);
+    let (view, start_us) = (cluster.get_view(), cluster.now_us);
+    stall_nodes(cluster, &[leader], 200);
+    assert_eq!(cluster.get_view(), view);
+    assert!(cluster.get_longest_gap_us(start_us) < 50 * MS, "{} us", cluster.get_longest_gap_us(start_us));
+}
+
+#[test]
+fn sequencer_that_reaches_no_verifier_is_yielded_to_again_only_in_its_next_term() {
+    let mut cluster = start_long_terms_with(2, 10 * MS);
+    let (leader, standby) = (cluster.get_sequencer(0), cluster.get_sequencer(1));
+    cluster.filter = Box::new(move |from, to, _| from.max(to) != standby || from.min(to) >= 4);
+    (0..4).for_each(|verifier| cluster.apply_input(standby, Input::PeerDisconnected(verifier)));
+    require_stalling_leader_keeps_its_view(&mut cluster);
+
+    cluster.filter = Box::new(|_, _, _| true);
+    (0..4).for_each(|verifier| cluster.apply_input(standby, Input::PeerConnected(verifier)));
+    cluster.load_interval_us = None;
+    cluster.wait_until(20 * SECOND, |cluster| cluster.get_sequencer(0) == standby);
+    cluster.load_interval_us = Some(10 * MS);
+    stall_nodes(&mut cluster, &[leader], 30);
+    assert_eq!(list_yielding_sequencers(&cluster), [leader]);
+}
+
+#[test]
+fn stalling_leader_does_not_keep_yielding_to_a_sequencer_whose_clock_is_ahead() {
+    let mut cluster = start_long_terms_with(2, 10 * MS);
+    let standby = cluster.get_sequencer(1);
+    cluster.get_node(standby).clock_offset_us = 30 * SECOND;
+    require_stalling_leader_keeps_its_view(&mut cluster);
+}
+
+/// A skip certificate counts for a whole cycle of views, so one skip fires the alert `SequencerSkipped`.
+#[test]
+#[should_panic(expected = "the repaired sequencer is still reported")]
+fn sequencer_that_is_skipped_once_is_reported_for_under_a_minute() {
+    let mut cluster = start_long_terms(200 * MS);
+    let victim = cluster.get_sequencer(1);
+    for _ in 0..12 {
+        cluster.pause_node(victim);
+        cluster.run_for(200 * MS);
+        cluster.resume_node(victim);
+        cluster.run_for(120 * MS);
+    }
+    assert_eq!(find_skip_reason(&mut cluster, victim), Some(ComplaintReason::Lossy));
+    cluster.run_for(60 * SECOND);
+    assert_eq!(find_skip_reason(&mut cluster, victim), None, "the repaired sequencer is still reported");
 }
