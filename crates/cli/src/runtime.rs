@@ -43,8 +43,8 @@ pub fn raise_open_file_limit() {
     let _ = setrlimit(Resource::Nofile, limit);
 }
 
-/// A sequencer is idle for three terms in four, and with a shorter delay would take page faults for its
-/// block buffers at the start of each of its own.
+/// Under overload a sequencer builds large blocks in one term of four. With a shorter delay, it would take page faults for
+/// their buffers at the start of each.
 pub const DEFAULT_PURGE_DELAY: Duration = Duration::from_secs(30);
 /// No receipt waits for an observer, and its history index frees large buffers that are rarely reused.
 pub const OBSERVER_PURGE_DELAY: Duration = Duration::from_secs(1);

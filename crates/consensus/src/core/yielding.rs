@@ -21,7 +21,7 @@ pub(super) struct YieldState {
     scores: Scoreboard,
     /// `None` before the first round.
     probe_due_us: Option<u64>,
-    /// A handover takes about as long as the two voting rounds.
+    /// From a proposal to its finality, which is two voting rounds.
     finality_latency: RecentMinimum,
     /// By verifier, the leader that it last called slow, and when.
     slow_statements: BTreeMap<NodeIndex, (NodeIndex, u64)>,
@@ -94,7 +94,7 @@ impl YieldState {
         let next_due_us =
             now_us + idle_us.min(context.config.heartbeat_interval_us).max(MIN_PROBE_INTERVAL_US);
         context.clock.poll_deadline(*self.probe_due_us.insert(next_due_us));
-        self.scores.advance_time(self.finality_latency.get_value_us(), now_us);
+        self.scores.advance_time(self.finality_latency.get_value_us() / 2, now_us);
         for verifier in
             self.probe.start_round(|verifier| context.peers.is_connected(verifier), due_us, now_us)
         {

@@ -18,6 +18,8 @@ const MAX_EXCESS: i64 = THRESHOLD * 3 / 2;
 const MIN_EXCESS: i64 = -THRESHOLD;
 /// Stalls that cost less than `THRESHOLD` in this time are tolerated. A repaired sequencer returns within 1.5 times this.
 const DRAIN_US: i64 = 4_000_000;
+/// The last lock, the timeouts, and a first block that is larger than usual.
+const HANDOVER_ROUNDS: u64 = 3;
 const MIN_HANDOVER_US: u64 = 10_000;
 const MAX_COUNTED_STALL_US: u64 = 1_000_000;
 /// Leading loads a machine, so every leader can look slow. Each yielded term beyond a burst doubles the threshold.
@@ -57,27 +59,31 @@ impl Comparison {
 pub(crate) struct Scoreboard {
     pub own: Score,
     others: BTreeMap<NodeIndex, Comparison>,
-    handover_us: u64,
+    round_us: u64,
     /// When the token bucket of yielded terms is full again.
     yield_debt_end_us: u64,
     updated_us: u64,
 }
 
 impl Scoreboard {
-    /// `handover_us` is how long a handover delays payments.
-    pub fn advance_time(&mut self, handover_us: u64, now_us: u64) {
+    /// `round_us` is the time of one voting round.
+    pub fn advance_time(&mut self, round_us: u64, now_us: u64) {
         let elapsed_us =
             (now_us - std::mem::replace(&mut self.updated_us, now_us)).min(DELAY_TIME_CONSTANT_US);
         self.own.delay_us -= (self.own.delay_us * elapsed_us).div_ceil(DELAY_TIME_CONSTANT_US);
-        self.handover_us = handover_us.min(MAX_COUNTED_STALL_US);
+        self.round_us = round_us.min(MAX_COUNTED_STALL_US / HANDOVER_ROUNDS);
         let drain = THRESHOLD * elapsed_us as i64 / DRAIN_US;
         self.others.values_mut().for_each(|other| other.change_excess(-other.excess.clamp(-drain, drain)));
     }
 
     pub fn record_own_stall(&mut self, stall_us: u64) {
         let cost = stall_us.min(MAX_COUNTED_STALL_US).pow(2);
-        self.own.stall_cost = self.own.stall_cost.saturating_add(cost);
         self.own.delay_us += cost / 2 / DELAY_TIME_CONSTANT_US;
+        // A leader's replies queue behind the votes of a round, which a standby's do not.
+        if stall_us < self.round_us {
+            return;
+        }
+        self.own.stall_cost = self.own.stall_cost.saturating_add(cost);
         let step = self.compute_step(cost);
         self.others.values_mut().for_each(|other| other.change_excess(step));
     }
@@ -112,7 +118,8 @@ impl Scoreboard {
     fn compute_step(&self, cost: u64) -> i64 {
         let yield_count = self.yield_debt_end_us.saturating_sub(self.updated_us).div_ceil(YIELD_INTERVAL_US);
         let doubling_count = yield_count.saturating_sub(YIELD_BURST).min(16);
-        let threshold_cost = (2 * self.handover_us.max(MIN_HANDOVER_US).pow(2)) << doubling_count;
+        let threshold_cost =
+            (2 * (HANDOVER_ROUNDS * self.round_us).max(MIN_HANDOVER_US).pow(2)) << doubling_count;
         (cost.saturating_mul(THRESHOLD as u64) / threshold_cost).min(MAX_STEP as u64) as i64
     }
 }
@@ -124,9 +131,9 @@ mod tests {
     const MS: u64 = 1_000;
     const CALM: Score = Score { stall_cost: 0, delay_us: 0, can_lead: true, is_yielding: false };
 
-    fn create_scoreboard(handover_us: u64) -> Scoreboard {
+    fn create_scoreboard(round_us: u64) -> Scoreboard {
         let mut scoreboard = Scoreboard::default();
-        scoreboard.advance_time(handover_us, 0);
+        scoreboard.advance_time(round_us, 0);
         scoreboard.record_score(1, CALM, 0);
         scoreboard
     }
@@ -144,15 +151,17 @@ mod tests {
 
     #[test]
     fn stalls_must_cost_more_than_two_handovers() {
-        for (handover_ms, stall_ms, expected_count) in [(10, 900, 2), (10, 12, 2), (10, 5, 9), (60, 20, 19)] {
-            let count = count_stalls_until_slower(&mut create_scoreboard(handover_ms * MS), stall_ms * MS);
-            assert_eq!(count, Some(expected_count), "handover of {handover_ms} ms, stalls of {stall_ms} ms");
+        for (round_ms, stall_ms, expected_count) in
+            [(1, 900, Some(2)), (1, 12, Some(2)), (1, 5, Some(9)), (20, 20, Some(19)), (20, 19, None)]
+        {
+            let count = count_stalls_until_slower(&mut create_scoreboard(round_ms * MS), stall_ms * MS);
+            assert_eq!(count, expected_count, "rounds of {round_ms} ms, stalls of {stall_ms} ms");
         }
     }
 
     #[test]
     fn equal_stalls_make_nobody_slower() {
-        let mut scoreboard = create_scoreboard(10 * MS);
+        let mut scoreboard = create_scoreboard(MS);
         for _ in 0..100 {
             scoreboard.record_own_stall(20 * MS);
             assert!(!is_slower(&scoreboard));
@@ -163,13 +172,13 @@ mod tests {
     #[test]
     fn slow_sequencer_returns_after_six_calm_seconds_or_two_stalls_of_the_other() {
         let create_slow_scoreboard = || {
-            let mut scoreboard = create_scoreboard(10 * MS);
+            let mut scoreboard = create_scoreboard(MS);
             (0..100).for_each(|_| scoreboard.record_own_stall(30 * MS));
             scoreboard
         };
         let mut scoreboard = create_slow_scoreboard();
         let return_s = (1..20).find(|time_s| {
-            scoreboard.advance_time(10 * MS, time_s * 1_000 * MS);
+            scoreboard.advance_time(MS, time_s * 1_000 * MS);
             !is_slower(&scoreboard)
         });
         assert_eq!(return_s, Some(6));
@@ -182,7 +191,7 @@ mod tests {
 
     #[test]
     fn frequent_yields_raise_the_threshold() {
-        let mut scoreboard = create_scoreboard(10 * MS);
+        let mut scoreboard = create_scoreboard(MS);
         (0..YIELD_BURST + 3).for_each(|_| scoreboard.record_yielded_term());
         assert_eq!(count_stalls_until_slower(&mut scoreboard, 10 * MS), Some(17));
     }
