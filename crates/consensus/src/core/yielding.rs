@@ -21,6 +21,8 @@ pub(super) struct YieldState {
     scores: Scoreboard,
     /// `None` before the first round.
     probe_due_us: Option<u64>,
+    /// When the others' scores for the time of the last own stall have arrived. A pause of the whole network moves no role.
+    comparison_us: u64,
     /// From a proposal to its finality, which is two voting rounds.
     finality_latency: RecentMinimum,
     /// By verifier, the leader that it last called slow, and when.
@@ -40,6 +42,7 @@ impl YieldState {
             probe: StallProbe::new(verifiers),
             scores: Scoreboard::default(),
             probe_due_us: None,
+            comparison_us: 0,
             finality_latency: RecentMinimum::default(),
             slow_statements: BTreeMap::new(),
             failed_leaders: BTreeSet::new(),
@@ -84,6 +87,10 @@ impl YieldState {
         }
     }
 
+    fn get_round_us(&self) -> u64 {
+        self.finality_latency.get_value_us() / 2
+    }
+
     fn send_probes(&mut self, context: &mut Context, protocol: &ProtocolState) {
         let now_us = context.clock.get_now_us();
         let due_us = *self.probe_due_us.get_or_insert(now_us);
@@ -94,7 +101,7 @@ impl YieldState {
         let next_due_us =
             now_us + idle_us.min(context.config.heartbeat_interval_us).max(MIN_PROBE_INTERVAL_US);
         context.clock.poll_deadline(*self.probe_due_us.insert(next_due_us));
-        self.scores.advance_time(self.finality_latency.get_value_us() / 2, now_us);
+        self.scores.advance_time(self.get_round_us(), now_us);
         for verifier in
             self.probe.start_round(|verifier| context.peers.is_connected(verifier), due_us, now_us)
         {
@@ -143,11 +150,15 @@ impl Core {
             #[cfg(feature = "fault-injection")]
             let stall_us = if context.config.faults.hides_stalls { 0 } else { stall_us };
             yielding.scores.record_own_stall(stall_us);
+            if yielding.scores.own.stall_cost != previous.stall_cost {
+                yielding.comparison_us = context.clock.get_now_us() + yielding.get_round_us();
+            }
         }
         // In the first two cases, this sequencer may be the only honest one.
         let is_yielding = !self.overdue.suspects_leaders(context)
             && protocol.count_failed_cycles(context) == 0
-            && yielding.has_faster_sequencer(context, protocol);
+            && yielding.has_faster_sequencer(context, protocol)
+            && (previous.is_yielding || context.clock.poll_deadline(yielding.comparison_us));
         let can_lead = protocol.is_ready(context) && !self.sequencer.is_shutting_down();
         let score = Score { is_yielding, can_lead, ..yielding.scores.own };
         yielding.scores.own = score;

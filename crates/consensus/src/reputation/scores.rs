@@ -2,7 +2,7 @@
 //!
 //! A stall of `s` delays the payments of that time by `s / 2` on average, so it costs `s²`, and so does a handover of that
 //! length. For each other sequencer, this one sums its own costs minus twice the other's. The sum has no time constant, so it
-//! reacts within four stalls however long the other was slow before.
+//! reacts within two stalls however long the other was slow before.
 
 use std::collections::BTreeMap;
 
@@ -11,16 +11,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The unit of `Comparison::excess`: the cost of yielding and returning.
 const THRESHOLD: i64 = 1_000_000;
-/// One stall predicts no other, and a pause of the whole machine or network must move no role.
-const MAX_STEP: i64 = THRESHOLD * 3 / 5;
-const MAX_EXCESS: i64 = THRESHOLD * 3 / 2;
+/// With these limits, one stall of the other cancels one own stall of any length, and a longer series takes two.
+const MAX_INCREASE: i64 = THRESHOLD * 6 / 5;
+const MAX_DECREASE: i64 = THRESHOLD * 3 / 2;
+const MAX_EXCESS: i64 = THRESHOLD * 2;
 /// It takes twice as many stalls to yield to a sequencer that has stalled lately.
 const MIN_EXCESS: i64 = -THRESHOLD;
-/// Stalls that cost less than `THRESHOLD` in this time are tolerated. A repaired sequencer returns within 1.5 times this.
+/// Stalls that cost less than `THRESHOLD` in this time are tolerated. A repaired sequencer returns within twice this.
 const DRAIN_US: i64 = 4_000_000;
 /// The last lock, the timeouts, and a first block that is larger than usual.
 const HANDOVER_ROUNDS: u64 = 3;
-const MIN_HANDOVER_US: u64 = 10_000;
+const MIN_HANDOVER_US: u64 = 7_000;
 const MAX_COUNTED_STALL_US: u64 = 1_000_000;
 /// Leading loads a machine, so every leader can look slow. Each yielded term beyond a burst doubles the threshold.
 const YIELD_INTERVAL_US: u64 = 10_000_000;
@@ -84,7 +85,7 @@ impl Scoreboard {
             return;
         }
         self.own.stall_cost = self.own.stall_cost.saturating_add(cost);
-        let step = self.compute_step(cost);
+        let step = self.compute_step(cost).min(MAX_INCREASE);
         self.others.values_mut().for_each(|other| other.change_excess(step));
     }
 
@@ -95,7 +96,7 @@ impl Scoreboard {
         let other = Comparison { score, arrival_us: now_us, excess: 0, is_faster: false };
         let other = self.others.entry(sequencer).or_insert(other);
         (other.score, other.arrival_us) = (score, now_us);
-        other.change_excess(-2 * step);
+        other.change_excess(-MAX_DECREASE.min(2 * step));
     }
 
     pub fn record_yielded_term(&mut self) {
@@ -120,7 +121,7 @@ impl Scoreboard {
         let doubling_count = yield_count.saturating_sub(YIELD_BURST).min(16);
         let threshold_cost =
             (2 * (HANDOVER_ROUNDS * self.round_us).max(MIN_HANDOVER_US).pow(2)) << doubling_count;
-        (cost.saturating_mul(THRESHOLD as u64) / threshold_cost).min(MAX_STEP as u64) as i64
+        (cost.saturating_mul(THRESHOLD as u64) / threshold_cost).min(MAX_EXCESS as u64) as i64
     }
 }
 
@@ -152,7 +153,7 @@ mod tests {
     #[test]
     fn stalls_must_cost_more_than_two_handovers() {
         for (round_ms, stall_ms, expected_count) in
-            [(1, 900, Some(2)), (1, 12, Some(2)), (1, 5, Some(9)), (20, 20, Some(19)), (20, 19, None)]
+            [(1, 12, Some(1)), (1, 8, Some(2)), (1, 5, Some(4)), (20, 20, Some(19)), (20, 19, None)]
         {
             let count = count_stalls_until_slower(&mut create_scoreboard(round_ms * MS), stall_ms * MS);
             assert_eq!(count, expected_count, "rounds of {round_ms} ms, stalls of {stall_ms} ms");
@@ -164,13 +165,13 @@ mod tests {
         let mut scoreboard = create_scoreboard(MS);
         for _ in 0..100 {
             scoreboard.record_own_stall(20 * MS);
-            assert!(!is_slower(&scoreboard));
             scoreboard.record_score(1, Score { stall_cost: scoreboard.own.stall_cost, ..CALM }, 0);
+            assert!(!is_slower(&scoreboard));
         }
     }
 
     #[test]
-    fn slow_sequencer_returns_after_six_calm_seconds_or_two_stalls_of_the_other() {
+    fn slow_sequencer_returns_after_eight_calm_seconds_or_two_stalls_of_the_other() {
         let create_slow_scoreboard = || {
             let mut scoreboard = create_scoreboard(MS);
             (0..100).for_each(|_| scoreboard.record_own_stall(30 * MS));
@@ -181,7 +182,7 @@ mod tests {
             scoreboard.advance_time(MS, time_s * 1_000 * MS);
             !is_slower(&scoreboard)
         });
-        assert_eq!(return_s, Some(6));
+        assert_eq!(return_s, Some(8));
         let mut scoreboard = create_slow_scoreboard();
         for (stall_count, is_expected_slower) in [(1, true), (2, false)] {
             scoreboard.record_score(1, Score { stall_cost: stall_count * (20 * MS).pow(2), ..CALM }, 0);
@@ -193,7 +194,7 @@ mod tests {
     fn frequent_yields_raise_the_threshold() {
         let mut scoreboard = create_scoreboard(MS);
         (0..YIELD_BURST + 3).for_each(|_| scoreboard.record_yielded_term());
-        assert_eq!(count_stalls_until_slower(&mut scoreboard, 10 * MS), Some(17));
+        assert_eq!(count_stalls_until_slower(&mut scoreboard, 10 * MS), Some(8));
     }
 
     #[test]

@@ -57,12 +57,12 @@ fn calm_sequencers_take_turns_of_twenty_seconds() {
 }
 
 #[test]
-fn stalling_leader_and_successor_yield_within_three_stalls_and_return_within_ten_seconds() {
+fn stalling_leader_and_successor_yield_within_two_stalls_and_return_within_ten_seconds() {
     let mut cluster = start_long_terms(2 * MS);
     let mut victims = [0, 1].map(|offset| cluster.get_sequencer(offset));
     let calm_sequencer = cluster.get_sequencer(2);
     victims.sort_unstable();
-    stall_nodes(&mut cluster, &victims, 3);
+    stall_nodes(&mut cluster, &victims, 2);
     assert_eq!(stall_nodes(&mut cluster, &victims, 30), [calm_sequencer].into());
     assert_eq!(list_yielding_sequencers(&cluster), victims);
     let scores = cluster.get_process(0).core.list_sequencer_scores();
@@ -73,11 +73,11 @@ fn stalling_leader_and_successor_yield_within_three_stalls_and_return_within_ten
 }
 
 #[test]
-fn roles_return_within_five_stalls_when_the_other_sequencers_become_the_slow_ones() {
+fn roles_return_within_three_stalls_when_the_other_sequencers_become_the_slow_ones() {
     let mut cluster = start_long_terms(2 * MS);
     let (first, second) = ([4, 5], [6, 7]);
     stall_nodes(&mut cluster, &first, 30);
-    stall_nodes(&mut cluster, &second, 5);
+    stall_nodes(&mut cluster, &second, 3);
     assert!(stall_nodes(&mut cluster, &second, 10).is_subset(&first.into()));
     assert_eq!(list_yielding_sequencers(&cluster), second);
 }
