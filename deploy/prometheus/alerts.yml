@@ -71,7 +71,7 @@ groups:
         expr: >-
           count by (sequencer, reason) (max by (instance, sequencer, reason) (attestlog_sequencer_skipped) == 1)
           >= scalar(count(max by (instance) (attestlog_final_height))) / 2
-        for: 1m
+        for: 3m
         labels: {severity: warning}
         annotations:
           summary: "The verifiers skip {{ $labels.sequencer }} as {{ $labels.reason }}."

@@ -25,7 +25,7 @@ pub struct CoreConfig {
     /// The length of a term in which a verifier asks for a rotation, from the entry into its view. It lasts at least until
     /// a block is final.
     pub term_us: u64,
-    /// The length of any other term. Across sites, a handover then delays under 0.5% of the payments.
+    /// The length of any other term. Across sites, a handover then delays about 0.3% of the payments.
     pub long_term_us: u64,
     /// How long after the end of a term a verifier times out if the sequencer has not ended its term.
     pub term_grace_us: u64,
@@ -91,7 +91,7 @@ impl Default for CoreConfig {
             max_block_operations: MAX_BLOCK_ENTRIES,
             verifier_finality_spacing_us: 15_000,
             term_us: 2_000_000,
-            long_term_us: 20_000_000,
+            long_term_us: 40_000_000,
             term_grace_us: 500_000,
             min_term_us: 200_000,
             early_rotation_interval_us: 20_000_000,

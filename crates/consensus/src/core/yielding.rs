@@ -23,8 +23,8 @@ pub(super) struct YieldState {
     probe_due_us: Option<u64>,
     /// When the others' scores for the time of the last own stall have arrived. A pause of the whole network moves no role.
     comparison_us: u64,
-    /// From a proposal to its finality, which is two voting rounds.
-    finality_latency: RecentMinimum,
+    /// From a proposal to its finality, which is two voting rounds. It follows a rise of the load within a second.
+    finality_latency: RecentMinimum<20>,
     /// By verifier, the leader that it last called slow, and when.
     slow_statements: BTreeMap<NodeIndex, (NodeIndex, u64)>,
     /// The sequencers whose last turn finalized nothing. One that cannot lead is idle, and so has the best score.

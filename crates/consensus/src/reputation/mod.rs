@@ -16,18 +16,19 @@ pub(crate) use scores::Scoreboard;
 pub(crate) use stalls::StallProbe;
 pub(crate) use utilization::Utilization;
 
-/// The minimum of durations. It rises by 1 ms each second, so that it follows a lasting change.
+/// The minimum of durations. It rises by `RISE_MS` each second, so that it follows a lasting change.
 #[derive(Debug, Default)]
-pub(crate) struct RecentMinimum {
+pub(crate) struct RecentMinimum<const RISE_MS: u64> {
     /// The minimum, and when it was last updated.
     last_us: Option<(u64, u64)>,
 }
 
-impl RecentMinimum {
+impl<const RISE_MS: u64> RecentMinimum<RISE_MS> {
     /// Returns the new minimum.
     pub fn update(&mut self, sample_us: u64, now_us: u64) -> u64 {
-        let raised_us =
-            self.last_us.map_or(sample_us, |(value_us, time_us)| value_us + (now_us - time_us) / 1_000);
+        let raised_us = self
+            .last_us
+            .map_or(sample_us, |(value_us, time_us)| value_us + (now_us - time_us) * RISE_MS / 1_000);
         self.last_us.insert((raised_us.min(sample_us), now_us)).0
     }
 

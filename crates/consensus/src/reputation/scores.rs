@@ -18,7 +18,7 @@ const MAX_EXCESS: i64 = THRESHOLD * 2;
 /// It takes twice as many stalls to yield to a sequencer that has stalled lately.
 const MIN_EXCESS: i64 = -THRESHOLD;
 /// Stalls that cost less than `THRESHOLD` in this time are tolerated. A repaired sequencer returns within twice this.
-const DRAIN_US: i64 = 4_000_000;
+const DRAIN_US: i64 = 3_000_000;
 /// The last lock, the timeouts, and a first block that is larger than usual.
 const HANDOVER_ROUNDS: u64 = 3;
 const MIN_HANDOVER_US: u64 = 7_000;
@@ -171,7 +171,7 @@ mod tests {
     }
 
     #[test]
-    fn slow_sequencer_returns_after_eight_calm_seconds_or_two_stalls_of_the_other() {
+    fn slow_sequencer_returns_after_six_calm_seconds_or_two_stalls_of_the_other() {
         let create_slow_scoreboard = || {
             let mut scoreboard = create_scoreboard(MS);
             (0..100).for_each(|_| scoreboard.record_own_stall(30 * MS));
@@ -179,10 +179,10 @@ mod tests {
         };
         let mut scoreboard = create_slow_scoreboard();
         let return_s = (1..20).find(|time_s| {
-            scoreboard.advance_time(MS, time_s * 1_000 * MS);
+            scoreboard.advance_time(MS, time_s * 1_001 * MS);
             !is_slower(&scoreboard)
         });
-        assert_eq!(return_s, Some(8));
+        assert_eq!(return_s, Some(6));
         let mut scoreboard = create_slow_scoreboard();
         for (stall_count, is_expected_slower) in [(1, true), (2, false)] {
             scoreboard.record_score(1, Score { stall_cost: stall_count * (20 * MS).pow(2), ..CALM }, 0);

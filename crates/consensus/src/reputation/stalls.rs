@@ -27,7 +27,7 @@ struct Round {
 #[derive(Debug, Default)]
 pub(crate) struct StallProbe {
     verifiers: VecDeque<NodeIndex>,
-    round_trips: BTreeMap<NodeIndex, RecentMinimum>,
+    round_trips: BTreeMap<NodeIndex, RecentMinimum<1>>,
     rounds: VecDeque<Round>,
     /// When the last stall was found. It, or the same late verifiers, also delayed the other rounds that were due by then.
     stall_end_us: u64,

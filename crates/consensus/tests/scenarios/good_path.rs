@@ -131,7 +131,9 @@ fn end_of_term_carries_the_last_lock_and_its_sequencer_still_finalizes_it() {
     let (recorded_lock, recorded_finality) = (last_lock.clone(), last_finality.clone());
     cluster.filter = Box::new(move |from, _, message| {
         match message {
-            Message::EndTerm { lock: Some(lock), .. } => recorded_lock.set(Some(lock.vote)),
+            Message::EndTerm { lock: Some(lock), .. } if from == sequencer => {
+                recorded_lock.set(Some(lock.vote))
+            }
             Message::Certificate(certificate) if from == sequencer => {
                 recorded_finality.set(Some(certificate.vote))
             }
@@ -139,8 +141,10 @@ fn end_of_term_carries_the_last_lock_and_its_sequencer_still_finalizes_it() {
         }
         true
     });
-    cluster.run_for(2 * SECOND);
-    assert_eq!(last_finality.get(), Some(Vote { phase: Phase::Commit, ..last_lock.get().unwrap() }));
+    cluster.wait_until(2 * SECOND, |_| last_lock.get().is_some());
+    let expected_finality = Some(Vote { phase: Phase::Commit, ..last_lock.get().unwrap() });
+    assert_ne!(last_finality.get(), expected_finality);
+    cluster.wait_until(100 * MS, |_| last_finality.get() == expected_finality);
 }
 
 #[test]

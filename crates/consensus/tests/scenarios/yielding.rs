@@ -45,12 +45,12 @@ fn list_yielding_sequencers(cluster: &Cluster) -> Vec<NodeIndex> {
 }
 
 #[test]
-fn calm_sequencers_take_turns_of_twenty_seconds() {
+fn calm_sequencers_take_turns_of_forty_seconds() {
     let mut cluster = start_long_terms(200 * MS);
     for _ in 0..4 {
         let (view, start_us) = (cluster.get_view(), cluster.now_us);
-        cluster.wait_until(21 * SECOND, |cluster| cluster.get_view() > view);
-        assert!(cluster.now_us - start_us > 19 * SECOND);
+        cluster.wait_until(41 * SECOND, |cluster| cluster.get_view() > view);
+        assert!(cluster.now_us - start_us > 39 * SECOND);
         cluster.run_for(300 * MS);
         assert_eq!(cluster.get_view(), view + 1);
     }
@@ -133,7 +133,8 @@ fn sequencer_that_is_silent_in_each_of_its_long_terms_loses_its_turns() {
     let liar = cluster.get_sequencer(1);
     cluster.filter =
         Box::new(move |from, _, message| from != liar || !matches!(message, Message::Proposal { .. }));
-    cluster.run_for(130 * SECOND);
+    // The first term causes a warning, the second a penalty that ends within the cycle, and the third a longer one.
+    cluster.run_for(370 * SECOND);
     assert_eq!(find_skip_reason(&mut cluster, liar), Some(ComplaintReason::Stalled));
 }
 

@@ -19,7 +19,7 @@ fn create_setup(site_count: u16) -> Setup {
     }
 }
 
-/// A sequencer is skipped only when its turn comes, which takes a minute with long terms.
+/// A sequencer is skipped only when its turn comes, which takes minutes with long terms.
 fn create_rotating_setup(site_count: u16) -> Setup {
     let mut setup = create_setup(site_count);
     setup.core.long_term_us = setup.core.term_us;
