@@ -216,9 +216,12 @@ impl VerifierState {
         self.sent_votes.retain(|vote, _| vote.height >= final_height);
         self.sent_votes.insert(vote, signature);
         protocol.tree.persist_chain(target.block, &mut batch.records);
-        batch
-            .messages
-            .push((monitor.get_vote_recipients(context, protocol), Message::Vote { vote, signature }));
+        let recipients = match phase {
+            Phase::Attest => monitor.get_vote_recipients(context, protocol),
+            // Each origin assembles the finality certificate itself, which saves the hop from the leader.
+            Phase::Commit => Recipients::Sequencers,
+        };
+        batch.messages.push((recipients, Message::Vote { vote, signature }));
     }
 
     /// What a block may take longer because of this verifier's own disk.

@@ -1,4 +1,4 @@
-//! Every sequencer collects votes across sites, and only there.
+//! Every sequencer collects commits, and across sites attestations too.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -47,6 +47,17 @@ fn standbys_send_locks_to_their_own_sites_only_if_there_are_several() {
         let expected = (0..4).map(|verifier| (leader, verifier)).chain(standbys.map(|it| (it, it - 4)));
         assert_eq!(record_locks(&mut cluster, |_, _| true), expected.collect());
     }
+}
+
+#[test]
+fn standby_finalizes_blocks_without_any_certificate_from_another_node() {
+    let mut cluster = start_sites(0);
+    let (standby, height) = (cluster.get_sequencer(1), cluster.get_height());
+    record_locks(&mut cluster, move |to, message| {
+        to != standby || !matches!(message, Message::Certificate(_) | Message::Certificates(_))
+    });
+    let final_height = cluster.get_process(standby).core.get_status().final_height;
+    assert!(final_height > height + 2 && final_height + 1 >= cluster.get_height(), "{height} {final_height}");
 }
 
 #[test]
