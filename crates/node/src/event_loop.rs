@@ -34,9 +34,15 @@ pub async fn run_event_loop(
         }
         let delay =
             Duration::from_micros(driver.get_next_deadline_us().saturating_sub(shared.get_monotonic_us()));
+        // The writers run while this task waits.
+        host.has_queued_broadcast &= !events.is_empty();
         let _ = tokio::time::timeout(delay, events.recv_many(&mut batch, MAX_BATCH_EVENTS)).await;
         let busy_deadline = yield_time.take().unwrap_or_else(|| Instant::now() + MAX_BUSY_DURATION);
         for event in batch.drain(..) {
+            // The writers run on this thread, so a vote or a proposal would otherwise wait for the rest of the batch.
+            if std::mem::take(&mut host.has_queued_broadcast) {
+                tokio::task::yield_now().await;
+            }
             let event = match event {
                 Event::Input(input) => DriverEvent::Input(input),
                 Event::PeerInput(peer) => {

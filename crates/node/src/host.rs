@@ -48,6 +48,8 @@ pub struct NodeHost {
     pub network: PeerNetwork,
     /// The bytes of all frames so far that had a single recipient.
     pub unicast_bytes: usize,
+    /// Set by each frame with several recipients, and cleared by the event loop.
+    pub has_queued_broadcast: bool,
     directory: ClusterDirectory,
     /// By kind and offender.
     report_budgets: BTreeMap<(&'static str, Option<u64>), Budget>,
@@ -75,6 +77,7 @@ impl NodeHost {
             journal,
             network,
             unicast_bytes: 0,
+            has_queued_broadcast: false,
             directory,
             report_budgets: BTreeMap::new(),
             executor,
@@ -95,6 +98,7 @@ impl Host for NodeHost {
         let mut recipient_count = 0;
         let byte_count = send_frame(&self.network, recipients.inspect(|_| recipient_count += 1), frame);
         self.unicast_bytes += if recipient_count == 1 { byte_count } else { 0 };
+        self.has_queued_broadcast |= recipient_count > 1;
         if let PeerFrame::Consensus(message) = frame {
             let labels = [("kind", message.into())];
             self.shared.metrics.consensus_sent_bytes.get_or_create(&labels).inc_by(byte_count as u64);
@@ -103,6 +107,7 @@ impl Host for NodeHost {
 
     fn disseminate_frame(&mut self, frame: &PeerFrame) {
         self.network.disseminate(frame.encode());
+        self.has_queued_broadcast = true;
     }
 
     fn select_route(&self, frame_bytes: usize) -> Route {
