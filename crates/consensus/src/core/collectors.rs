@@ -34,6 +34,9 @@ impl SiteVerifiers {
     }
 
     pub fn send_lock(&self, context: &mut Context, lock: &Certificate) {
+        if context.committee.get_verifiers().len() <= 48 {
+            return context.outbox.send(Recipients::Verifiers, Message::Certificate(lock.clone()));
+        }
         for &verifier in &self.0 {
             context.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
         }

@@ -217,6 +217,7 @@ impl VerifierState {
         self.sent_votes.insert(vote, signature);
         protocol.tree.persist_chain(target.block, &mut batch.records);
         let recipients = match phase {
+            Phase::Attest if context.committee.get_verifiers().len() <= 48 => Recipients::Sequencers,
             Phase::Attest => monitor.get_vote_recipients(context, protocol),
             // Each origin assembles the finality certificate itself, which saves the hop from the leader.
             Phase::Commit => Recipients::Sequencers,
