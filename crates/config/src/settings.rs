@@ -71,6 +71,8 @@ pub struct TuningConfig {
     /// 2 to 12% of the highest rate. Lower it if latency under overload matters more. See `journal/retry-floods.md`.
     pub max_unfinalized_blocks: Option<NonZeroU64>,
     pub max_block_operations: Option<NonZeroUsize>,
+    /// Up to this many verifiers send their attestations to each other. Set the same value on every node.
+    pub max_mesh_verifiers: Option<usize>,
     /// How long each sequencer leads. Set the same value on every node.
     #[serde(with = "humantime_serde")]
     pub term: Option<Duration>,

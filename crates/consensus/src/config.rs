@@ -1,6 +1,6 @@
 //! Timers and limits. None of them affects safety.
 
-use attestlog_types::{Header, MAX_BLOCK_ENTRIES};
+use attestlog_types::{Committee, Header, MAX_BLOCK_ENTRIES};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CoreConfig {
@@ -21,6 +21,8 @@ pub struct CoreConfig {
     /// covers the others. At 250 blocks a second the default saves over a third of its consensus work. Its
     /// reads lag by up to this long; receipts do not. See `journal/handover.md`.
     pub verifier_finality_spacing_us: u64,
+    /// Up to this many verifiers send their attestations to each other, at a packet for each pair and block.
+    pub max_mesh_verifiers: usize,
 
     /// The length of a term in which a verifier asks for a rotation, from the entry into its view. It lasts at least until
     /// a block is final.
@@ -90,6 +92,7 @@ impl Default for CoreConfig {
             max_block_spacing_us: 200_000,
             max_block_operations: MAX_BLOCK_ENTRIES,
             verifier_finality_spacing_us: 15_000,
+            max_mesh_verifiers: 48,
             term_us: 2_000_000,
             long_term_us: 40_000_000,
             term_grace_us: 500_000,
@@ -141,6 +144,11 @@ impl CoreConfig {
             progress_timeout_us: scale(defaults.progress_timeout_us, 2_000),
             ..defaults
         }
+    }
+
+    /// Whether the verifiers of `committee` assemble their locks themselves.
+    pub fn uses_mesh(&self, committee: &Committee) -> bool {
+        committee.get_verifiers().len() <= self.max_mesh_verifiers
     }
 
     /// Moves each timer that has the default for `previous_count` verifiers to the default for `count`.

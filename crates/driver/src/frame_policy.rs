@@ -82,11 +82,11 @@ impl FrameSummary {
                 (is_from_sequencer || is_verifier_to_sequencer, MAX_ENVELOPE_BYTES)
             }
             (_, Some(MessageKind::Proposal), _) => (is_from_sequencer, MAX_BLOCK_BYTES),
+            (_, Some(MessageKind::Vote), _) => (committee.is_verifier(from) && lane == Lane::Control, 0),
             (
                 _,
                 Some(
-                    MessageKind::Vote
-                    | MessageKind::Timeout
+                    MessageKind::Timeout
                     | MessageKind::Tips
                     | MessageKind::Complaint
                     | MessageKind::Abstention

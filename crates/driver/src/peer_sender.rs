@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use attestlog_consensus::{Certificates, Message, Recipients};
+use attestlog_consensus::{Certificates, CoreConfig, Message, Recipients};
 use attestlog_network::{Lane, Route};
 use attestlog_types::{Certificate, Committee, NodeIndex, Phase};
 
@@ -11,14 +11,19 @@ use crate::{Host, PeerFrame};
 /// How long a finality certificate for verifiers waits for another broadcast to share a packet with. Half of
 /// the finality spacing applies if that is longer.
 const MIN_FINALITY_DELAY_US: u64 = 6_000;
+/// Likewise for a lock, while the verifiers assemble their own. It is what a block loses if they cannot.
+const MESH_LOCK_DELAY_US: u64 = 8_000;
 /// A certificate's size and its recipients both grow with the verifiers: 4 MB in all for 301 of them.
 const FINALITY_SPACING_PER_VERIFIER_US: u64 = 300;
 const MAX_FINALITY_SPACING_US: u64 = 100_000;
 
 /// Every time is monotonic.
 pub(crate) struct PeerSender {
+    config: CoreConfig,
     committee: Arc<Committee>,
     node: NodeIndex,
+    /// Locks that verifiers have yet to get, and when each is due at the latest.
+    deferred_locks: Vec<(Certificate, u64)>,
     /// A finality certificate that verifiers have yet to get, and when it is due at the latest.
     deferred_finality: Option<(Certificate, u64)>,
     /// The earliest time at which verifiers get another finality certificate.
@@ -26,8 +31,15 @@ pub(crate) struct PeerSender {
 }
 
 impl PeerSender {
-    pub fn new(committee: Arc<Committee>, node: NodeIndex) -> Self {
-        Self { committee, node, deferred_finality: None, next_finality_us: 0 }
+    pub fn new(config: CoreConfig, committee: Arc<Committee>, node: NodeIndex) -> Self {
+        Self {
+            config,
+            committee,
+            node,
+            deferred_locks: Vec::new(),
+            deferred_finality: None,
+            next_finality_us: 0,
+        }
     }
 
     pub fn set_committee(&mut self, committee: Arc<Committee>) {
@@ -39,10 +51,10 @@ impl PeerSender {
             .min(MAX_FINALITY_SPACING_US)
     }
 
-    /// Sends the deferred certificate at once.
-    pub fn flush_finality(&mut self, host: &mut impl Host, now_us: u64) {
+    /// Sends the deferred certificates at once.
+    pub fn flush_certificates(&mut self, host: &mut impl Host, now_us: u64) {
         self.next_finality_us = 0;
-        self.flush_finality_if_due(host, now_us);
+        self.flush_due_certificates(host, now_us);
     }
 
     pub fn send_message(&mut self, host: &mut impl Host, now_us: u64, to: Recipients, message: Message) {
@@ -59,6 +71,11 @@ impl PeerSender {
                 self.defer_finality(now_us, finality.clone());
                 self.send_frame(host, non_verifiers, &frame);
             }
+            PeerFrame::Consensus(Message::Certificate(lock))
+                if to == Recipients::Verifiers && self.config.uses_mesh(&committee) =>
+            {
+                self.deferred_locks.push((lock.clone(), now_us + MESH_LOCK_DELAY_US));
+            }
             PeerFrame::Consensus(Message::Certificate(lock)) if is_relayed => {
                 let (lock, finality) = (Some(lock.clone()), self.take_due_finality(now_us));
                 let certificates = Certificates { handover: None, lock, finality };
@@ -71,7 +88,7 @@ impl PeerSender {
             // This includes every retransmission, which must not depend on relays.
             _ => {
                 if is_broadcast {
-                    self.flush_finality_if_due(host, now_us);
+                    self.flush_due_certificates(host, now_us);
                 }
                 self.send_frame(host, recipients, &frame);
             }
@@ -81,17 +98,24 @@ impl PeerSender {
     pub fn disseminate_message(&mut self, host: &mut impl Host, now_us: u64, message: Message) {
         let frame = PeerFrame::Consensus(message);
         if host.select_route(frame.compute_length()) == Route::Direct(Lane::Control) {
-            self.flush_finality_if_due(host, now_us);
+            self.flush_due_certificates(host, now_us);
         }
         host.disseminate_frame(&frame);
     }
 
-    /// Returns when `flush_finality_if_due` must be called.
+    /// Returns when `flush_due_certificates` must be called.
     pub fn get_deadline_us(&self) -> Option<u64> {
-        self.deferred_finality.as_ref().map(|(_, deadline_us)| *deadline_us)
+        self.deferred_finality.iter().chain(&self.deferred_locks).map(|(_, deadline_us)| *deadline_us).min()
     }
 
-    pub fn flush_finality_if_due(&mut self, host: &mut impl Host, now_us: u64) {
+    pub fn flush_due_certificates(&mut self, host: &mut impl Host, now_us: u64) {
+        for (lock, _) in std::mem::take(&mut self.deferred_locks) {
+            self.send_frame(
+                host,
+                self.committee.get_verifiers(),
+                &PeerFrame::Consensus(Message::Certificate(lock)),
+            );
+        }
         let Some(certificate) = self.take_due_finality(now_us) else { return };
         let frame = PeerFrame::Consensus(Message::Certificate(certificate));
         match host.select_route(frame.compute_length()) {
@@ -105,8 +129,8 @@ impl PeerSender {
     fn defer_finality(&mut self, now_us: u64, certificate: Certificate) {
         let earliest_us = self.next_finality_us.max(now_us);
         let delay_us = MIN_FINALITY_DELAY_US.max(self.get_finality_spacing_us() / 2);
-        self.deferred_finality =
-            Some((certificate, self.get_deadline_us().unwrap_or(earliest_us + delay_us)));
+        let deadline_us = self.deferred_finality.take().map_or(earliest_us + delay_us, |(_, it)| it);
+        self.deferred_finality = Some((certificate, deadline_us));
     }
 
     fn take_due_finality(&mut self, now_us: u64) -> Option<Certificate> {

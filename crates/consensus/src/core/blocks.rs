@@ -47,7 +47,7 @@ impl Core {
         if proposal.view == self.protocol.rules.get_view() {
             self.protocol.view.activity_us = self.context.clock.get_now_us();
             self.overdue.time_proposal(&self.context, &self.protocol, proposal.get_block());
-            self.collect_as_standby(proposal);
+            self.collect_votes(proposal);
             if proposal.get_view_block().get_rank() > self.protocol.rules.get_lock().get_rank() {
                 self.monitor.latency.record_proposal(proposal.get_block(), self.protocol.view.activity_us);
             }

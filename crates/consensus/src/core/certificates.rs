@@ -105,7 +105,7 @@ impl Core {
             && !self.protocol.is_boundary(&self.context, get_view_block(&certificate.vote).block);
         if is_deferrable {
             self.protocol.certificates.deferred_finality = Some(certificate);
-        } else if self.votes.is_open(&certificate.vote) {
+        } else if self.context.role == Role::Sequencer && self.votes.is_open(&certificate.vote) {
             self.protocol
                 .verify_certificate(&mut self.context, &certificate)
                 .into_iter()
@@ -155,9 +155,6 @@ impl Core {
             self.protocol.certificates.highest.lock = Some(certificate.clone());
             self.change_rules(|rules| rules.observe_lock(lock));
             self.protocol.record_lock_progress(&self.context);
-            if lock.view == self.protocol.rules.get_view() && !self.monitor.links.is_spread() {
-                self.monitor.latency.record_lock(lock.block.height, self.context.clock.get_now_us());
-            }
             if self.context.role == Role::Verifier
                 && phase == Phase::Attest
                 && lock.view == self.protocol.rules.get_view()

@@ -11,7 +11,7 @@ const MAX_VOTES_PER_VERIFIER: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct EquivocationDetector {
-    /// On a sequencer, the latest votes of each verifier, unverified.
+    /// The latest votes of each verifier, unverified.
     recent_votes: BTreeMap<NodeIndex, VecDeque<(Vote, Signature)>>,
     /// By offender, the highest view with evidence. This allows one report for each offender and view.
     reported_views: BTreeMap<NodeIndex, u64>,

@@ -169,9 +169,12 @@ impl Core {
                 self.context.peers.record_message(from, self.context.clock.get_now_us());
                 let ((_, lock_rank, certified_height), announced) =
                     (self.get_progress(), collectors::find_announced_vote(&message));
+                // A proposal can complete a lock of the mesh, whose votes overtook it.
+                let is_proposal = matches!(message, Message::Proposal { .. });
                 self.dispatch_message(from, message);
                 if self.context.role == Role::Verifier
                     && from == self.protocol.get_view_sequencer(&self.context)
+                    && !is_proposal
                 {
                     announced.into_iter().for_each(|vote| {
                         self.monitor.record_leader_lock(&self.context, &self.protocol, vote)
@@ -191,6 +194,7 @@ impl Core {
                 self.context.outbox.release_messages(sequence);
                 self.verifier.record_sync(sequence, self.context.clock.get_now_us());
                 self.monitor.latency.record_sync(sequence, self.context.clock.get_now_us());
+                self.count_own_attestations();
             }
             Input::Executed(result) => self.handle_execution_result(result),
             Input::PendingOperations(count) => self.sequencer.set_pending_operations(count),
@@ -299,7 +303,11 @@ impl Core {
             Message::Complaint(complaint) if is_to_sequencer => {
                 protocol.handle_complaint(context, from, complaint)
             }
-            Message::Vote { vote, signature } if is_to_sequencer => self.handle_vote(from, vote, signature),
+            Message::Vote { vote, signature }
+                if context.committee.is_verifier(from) && context.role != Role::Observer =>
+            {
+                self.handle_vote(from, vote, signature)
+            }
             Message::RotationRequest { view, is_leader_slow } if is_to_sequencer => {
                 if is_leader_slow {
                     self.yielding.record_slow_statement(context, from, view);

@@ -6,6 +6,7 @@ use attestlog_types::record::Record;
 use attestlog_types::{Hash, NodeIndex, Phase, Role, Signature, Vote};
 
 use super::block_time::poll_timestamp;
+use super::collectors::list_vote_recipients;
 use super::slow_syncs::is_sync_slow;
 use super::{Context, Core, LeaderMonitor, ProtocolState};
 use crate::block_tree::{BlockId, BlockTree, MAX_ATTESTED_DEPTH, Verdict, get_block_id};
@@ -216,13 +217,8 @@ impl VerifierState {
         self.sent_votes.retain(|vote, _| vote.height >= final_height);
         self.sent_votes.insert(vote, signature);
         protocol.tree.persist_chain(target.block, &mut batch.records);
-        let recipients = match phase {
-            Phase::Attest if context.committee.get_verifiers().len() <= 48 => Recipients::Sequencers,
-            Phase::Attest => monitor.get_vote_recipients(context, protocol),
-            // Each origin assembles the finality certificate itself, which saves the hop from the leader.
-            Phase::Commit => Recipients::Sequencers,
-        };
-        batch.messages.push((recipients, Message::Vote { vote, signature }));
+        let recipients = list_vote_recipients(context, protocol, monitor, phase);
+        batch.messages.extend(recipients.map(|to| (to, Message::Vote { vote, signature })));
     }
 
     /// What a block may take longer because of this verifier's own disk.
@@ -230,7 +226,7 @@ impl VerifierState {
         3 * self.last_sync_duration_us
     }
 
-    fn get_sync_duration_us(&self) -> u64 {
+    pub fn get_sync_duration_us(&self) -> u64 {
         self.longest_sync_duration_us
     }
 

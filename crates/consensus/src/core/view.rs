@@ -177,6 +177,8 @@ impl Core {
         if self.context.role == Role::Sequencer {
             self.timeouts.reset_view();
             self.replace_term();
+        } else {
+            self.votes.reset_view(u64::MAX);
         }
     }
 

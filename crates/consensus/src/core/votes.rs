@@ -1,4 +1,4 @@
-//! A sequencer turns votes into lock and finality certificates.
+//! Turns votes into lock and finality certificates.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,11 +31,19 @@ impl VoteCollector {
         self.last_vote_heights.resize(self.last_vote_heights.len().max(id_limit), 0);
     }
 
-    /// Opens both phases at once, because commits can follow another collector's lock. Returns their votes.
-    pub fn open_tallies(&mut self, Proposal { view, height, block_hash, .. }: Proposal) -> [Vote; 2] {
-        let votes = [Phase::Attest, Phase::Commit].map(|phase| Vote { phase, view, height, block_hash });
-        votes.into_iter().for_each(|vote| self.open_tally(vote));
-        votes
+    /// Opens both phases at once, because commits can follow another collector's lock.
+    pub fn open_tallies(&mut self, proposal: Proposal) {
+        for phase in [Phase::Attest, Phase::Commit] {
+            self.open_proposal_tally(proposal, phase);
+        }
+    }
+
+    /// Returns the vote that the tally counts.
+    pub fn open_proposal_tally(&mut self, proposal: Proposal, phase: Phase) -> Vote {
+        let Proposal { view, height, block_hash, .. } = proposal;
+        let vote = Vote { phase, view, height, block_hash };
+        self.open_tally(vote);
+        vote
     }
 
     fn open_tally(&mut self, vote: Vote) {
@@ -82,7 +90,7 @@ impl VoteCollector {
 }
 
 impl Core {
-    /// On a sequencer, returns by verifier the height of its last vote to this node. The heights come from
+    /// Returns by verifier the height of its last vote to this node. The heights come from
     /// authenticated links, but late votes are not verified, so they serve monitoring only.
     pub fn get_last_vote_heights(&self) -> &[u64] {
         &self.votes.last_vote_heights

@@ -100,6 +100,12 @@ impl Cluster {
         Self::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), CoreConfig::default(), 0)
     }
 
+    /// Like `start_default`, but only the leader assembles locks, so that it can hide one.
+    pub fn start_without_mesh(verifier_count: usize) -> Self {
+        let config = CoreConfig { max_mesh_verifiers: 0, ..CoreConfig::default() };
+        Self::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), config, 0)
+    }
+
     pub fn start_with(keys: TestCluster, config: CoreConfig, seed: u64) -> Self {
         let mut cluster = Self::new(keys, config, seed);
         cluster.committee.get_nodes().for_each(|node| cluster.start_node(node));

@@ -194,7 +194,7 @@ fn skip_to_next_term(cluster: &mut Cluster, inbox: &RefCell<Inbox>, view: u64, b
 /// locked block leaves every verifier's memory.
 #[test]
 fn log_resumes_after_a_hidden_lock_and_many_rivals() {
-    let mut cluster = Cluster::start_default(4);
+    let mut cluster = Cluster::start_without_mesh(4);
     cluster.load_interval_us = None;
     cluster.run_for(310 * MS);
     let (liar, verifiers) = (cluster.get_sequencer(0), cluster.committee.get_verifiers());

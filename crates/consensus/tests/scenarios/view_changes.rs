@@ -39,7 +39,7 @@ fn create_hidden_lock(cluster: &mut Cluster, holder: NodeIndex, isolated: Option
 
 #[test]
 fn verifiers_locked_on_rival_blocks_converge_without_the_faulty_one() {
-    let mut cluster = Cluster::start_default(4);
+    let mut cluster = Cluster::start_without_mesh(4);
     cluster.run_for(310 * MS);
     let first_lock = create_hidden_lock(&mut cluster, 0, None);
     let second_lock = create_hidden_lock(&mut cluster, 1, Some(0));

@@ -157,7 +157,7 @@ impl Driver {
     ) -> Result<(), H::Error> {
         let now = host.read_clocks();
         // The boundary's certificate is for the old committee, and must leave even if this node now stops.
-        self.peers.flush_finality(host, now.monotonic_us);
+        self.peers.flush_certificates(host, now.monotonic_us);
         let membership = match self.create_membership(host, epochs, scheduled) {
             Ok(membership) => Arc::new(membership),
             Err(error) => return Err(host.convert_membership_error(error)),

@@ -13,7 +13,7 @@ use super::{Tracer, get_block_key};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Trigger {
     Built,
-    Vote(NodeIndex, Phase),
+    Vote(NodeIndex, Vote),
     /// A vote that has completed a certificate, and so made room in the pipeline.
     Quorum,
     Other,
@@ -73,7 +73,7 @@ impl ConsensusTracer {
                 {
                     trace.attest_arrivals.record_time(*from, self.input_us);
                 }
-                Trigger::Vote(*from, vote.phase)
+                Trigger::Vote(*from, *vote)
             }
             _ => Trigger::Other,
         };
@@ -94,6 +94,12 @@ impl ConsensusTracer {
             Action::Send { message: Message::Vote { vote, .. }, .. } => self.record_own_vote(vote),
             Action::Send { message, .. } => iter_certificates(message)
                 .for_each(|it| self.record_certificate(&it.vote, self.tracer.get_time_us())),
+            // A verifier of a mesh sends its lock to nobody, but syncs it in order to commit.
+            Action::Persist { sync_sequence: Some(_), .. } => {
+                if let Trigger::Vote(_, vote) = self.trigger {
+                    self.record_certificate(&vote, self.tracer.get_time_us());
+                }
+            }
             Action::Finalize { blocks, certificate } => {
                 // A collector that does not lead sends its finality certificate to nobody.
                 self.record_certificate(&certificate.vote, self.tracer.get_time_us());
@@ -147,7 +153,7 @@ impl ConsensusTracer {
         };
         let (tracer, trigger) = (&self.tracer, self.trigger);
         tracer.update_covered_blocks(get_voted_key(vote), certified, |trace| {
-            if let Trigger::Vote(voter, phase) = trigger
+            if let Trigger::Vote(voter, Vote { phase, .. }) = trigger
                 && phase == vote.phase
             {
                 match phase {

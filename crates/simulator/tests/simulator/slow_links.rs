@@ -226,6 +226,8 @@ fn payments_commit_although_a_verifier_withholds_its_votes_beside_a_slow_disk() 
     let mut setup = Setup::new(1, &[3, 3, 2, 2], 2);
     setup.adversaries.insert(0, Behavior::Coalition);
     setup.strategy = "vote_delay=never".parse().unwrap();
+    // This strategy stops the log only without a mesh.
+    setup.core.max_mesh_verifiers = 0;
     require_receipts(setup, &[(3, 2 * SECOND)]);
 }
 
