@@ -1,5 +1,10 @@
 //! When a sequencer cuts a block, and how large the block may be.
 
+use std::collections::BTreeMap;
+
+use attestlog_types::{Committee, NodeIndex};
+
+use crate::tally::find_quorum_duration_us;
 use crate::{CoreConfig, Time};
 
 /// Leaves room below `MAX_ATTESTED_DEPTH` for verifiers that learn of finality late.
@@ -11,6 +16,8 @@ const BASE_UNLOCKED_BLOCKS: u64 = 2;
 const BASE_UNFINALIZED_BLOCKS: u64 = 8;
 /// With this many blocks in the shortest round, both rounds and their jitter fit into `MAX_UNFINALIZED_BLOCKS`.
 const MAX_BLOCKS_PER_ROUND: u64 = 6;
+/// A longer round is mostly spent on disks and executors, where more blocks would only queue.
+const MAX_ROUND_TRIPS_PER_ROUND: u64 = 3;
 /// A longer round is not caused by distance.
 const MAX_ROUND_US: u64 = 300_000;
 
@@ -21,7 +28,7 @@ pub(crate) struct Pipeline {
     pub pending_operations: usize,
     /// See `OperationLimit::is_congested`.
     pub is_congested: bool,
-    /// See `RoundEstimator::get_round_us`.
+    /// See `RoundEstimator::get_network_round_us`.
     pub round_us: u64,
     /// The monotonic time at which the parent was cut.
     pub parent_cut_us: u64,
@@ -81,9 +88,13 @@ struct TimedBlock {
 
 /// Measures the time from cutting a block to its lock, without the queueing behind earlier blocks. An estimate that
 /// included it would deepen the pipeline, and so lengthen the queue.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(crate) struct RoundEstimator {
     round_us: u64,
+    /// By verifier, as its last ping stated.
+    round_trips_us: BTreeMap<NodeIndex, u64>,
+    /// The nearest quorum is within this round trip.
+    quorum_round_trip_us: u64,
     timed_block: Option<TimedBlock>,
 }
 
@@ -91,6 +102,20 @@ impl RoundEstimator {
     /// Returns the shortest round since the last block that was cut without an unlocked parent.
     pub fn get_round_us(&self) -> u64 {
         self.round_us
+    }
+
+    /// Returns as much of the round as the distance of the verifiers explains.
+    pub fn get_network_round_us(&self) -> u64 {
+        self.round_us.min(self.quorum_round_trip_us.saturating_mul(MAX_ROUND_TRIPS_PER_ROUND))
+    }
+
+    pub fn record_round_trip(&mut self, committee: &Committee, verifier: NodeIndex, round_trip_us: u64) {
+        if self.round_trips_us.insert(verifier, round_trip_us) == Some(round_trip_us) {
+            return;
+        }
+        self.round_trips_us.retain(|node, _| committee.is_verifier(*node));
+        let round_trips = self.round_trips_us.iter().map(|(node, duration_us)| (*duration_us, *node));
+        self.quorum_round_trip_us = find_quorum_duration_us(committee, round_trips);
     }
 
     pub fn record_cut(&mut self, height: u64, has_unlocked_parent: bool, now_us: u64) {
@@ -225,6 +250,20 @@ mod tests {
             estimator.record_lock(height - 1, cut_us + 1);
             estimator.record_lock(height, cut_us + duration_us);
             assert_eq!(estimator.get_round_us(), expected_us, "height {height}");
+        }
+    }
+
+    #[test]
+    fn round_counts_only_as_far_as_the_distance_of_a_quorum_explains_it() {
+        let committee = attestlog_types::testing::TestCluster::new(&[1; 4], 1, 0).committee;
+        let mut estimator = RoundEstimator::default();
+        estimator.record_cut(1, false, 0);
+        estimator.record_lock(1, 80_000);
+        for (verifier, round_trip_us, expected_us) in
+            [(0, 1_000, 0), (1, 2_000, 0), (2, 1_500, 6_000), (3, u64::MAX, 6_000), (2, 30_000, 80_000)]
+        {
+            estimator.record_round_trip(&committee, verifier, round_trip_us);
+            assert_eq!(estimator.get_network_round_us(), expected_us, "{verifier}: {round_trip_us}");
         }
     }
 

@@ -116,6 +116,8 @@ pub enum Message {
         sent_us: u64,
         /// The recipient is in the sender's site, and most sequencers are not.
         is_nearest: bool,
+        /// The shortest recent round trip to the recipient, or 0 if the sender has too few samples.
+        round_trip_us: u64,
     },
     Pong {
         sent_us: u64,

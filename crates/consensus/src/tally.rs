@@ -4,6 +4,21 @@ use std::collections::BTreeMap;
 
 use attestlog_types::{Committee, NodeIndex, SignatureBatch};
 
+/// Returns the shortest duration that a quorum does not exceed, or 0 if the verifiers of `durations` are no quorum.
+pub(crate) fn find_quorum_duration_us(
+    committee: &Committee,
+    durations: impl Iterator<Item = (u64, NodeIndex)>,
+) -> u64 {
+    let mut durations = Vec::from_iter(durations);
+    durations.sort_unstable();
+    let mut stake = 0;
+    let completes_quorum = |(_, verifier): &(u64, NodeIndex)| {
+        stake += committee.get_stake(*verifier);
+        committee.is_quorum(stake)
+    };
+    durations.into_iter().find(completes_quorum).map_or(0, |(duration_us, _)| duration_us)
+}
+
 #[derive(Debug)]
 pub(crate) struct Tally<T> {
     signatures: BTreeMap<NodeIndex, T>,

@@ -284,7 +284,8 @@ impl Core {
             // The driver answers these.
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) | Message::FinalHead(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
-            Message::Ping { sent_us, is_nearest } => {
+            Message::Ping { sent_us, is_nearest, round_trip_us } => {
+                self.sequencer.round.record_round_trip(&context.committee, from, round_trip_us);
                 self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
             }
             Message::Pong { sent_us } => {

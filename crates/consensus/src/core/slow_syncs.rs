@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use attestlog_types::{NodeIndex, Role};
 
 use super::Context;
+use crate::tally::find_quorum_duration_us;
 use crate::{Message, Recipients};
 
 /// A block needs two syncs, each of which can wait for an earlier one. The rest covers their variance and the network.
@@ -49,14 +50,7 @@ impl SlowSyncs {
             context.peers.is_connected(*verifier) && context.clock.get_now_us() < heard_us + EXPIRY_US
         };
         let verifiers = context.committee.get_verifiers().filter(is_responsive);
-        let mut durations = Vec::from_iter(verifiers.map(|it| (self.get_stated_us(it), it)));
-        durations.sort_unstable();
-        let mut stake = 0;
-        let completes_quorum = |(_, verifier): &(u64, NodeIndex)| {
-            stake += context.committee.get_stake(*verifier);
-            context.committee.is_quorum(stake)
-        };
-        durations.into_iter().find(completes_quorum).map_or(0, |(duration_us, _)| duration_us)
+        find_quorum_duration_us(&context.committee, verifiers.map(|it| (self.get_stated_us(it), it)))
     }
 
     /// Sends nothing while the disks are fast. `own_duration_us` applies to a verifier.

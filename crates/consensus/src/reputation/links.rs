@@ -64,6 +64,10 @@ impl LinkMonitor {
         self.links.get(&sequencer)?.fault
     }
 
+    pub fn find_round_trip_us(&self, sequencer: NodeIndex) -> Option<u64> {
+        self.links.get(&sequencer)?.find_round_trip_us()
+    }
+
     /// Returns the longest recent pause of a typical sequencer, which a busy machine or a lossy network raises.
     pub fn get_typical_gap_us(&self) -> u64 {
         self.typical_gap_us
