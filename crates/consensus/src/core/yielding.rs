@@ -97,7 +97,8 @@ impl YieldState {
         if !context.clock.poll_deadline(due_us) {
             return;
         }
-        let idle_us = now_us - protocol.view.activity_us;
+        // A stall of this node is no idleness, and the first input after it need not be a proposal.
+        let idle_us = due_us.saturating_sub(protocol.view.activity_us);
         let next_due_us =
             now_us + idle_us.min(context.config.heartbeat_interval_us).max(MIN_PROBE_INTERVAL_US);
         context.clock.poll_deadline(*self.probe_due_us.insert(next_due_us));
