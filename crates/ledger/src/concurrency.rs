@@ -5,7 +5,7 @@ use rayon::ThreadPool;
 use rayon::prelude::*;
 
 /// Executing fewer operations takes less time than waking a thread.
-const MIN_CONCURRENT_OPERATIONS: usize = 512;
+const MIN_CONCURRENT_OPERATIONS: usize = 128;
 
 /// Runs `pooled` on `pool` while this thread runs `local`, if `operation_count` is large enough to gain.
 pub fn run_concurrently<L, P: Send>(

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use crate::{ExecutionError, SignerTable};
 
 /// A smaller batch costs more for each signature and does not repay waking a thread.
-const MIN_TASK_ENVELOPE_COUNT: usize = 48;
+const MIN_TASK_ENVELOPE_COUNT: usize = 16;
 
 /// Checks that every envelope of `block` is signed by an active signer in `signers`, the table of its parent,
 /// and then that the key of every `AddSigner` operation is valid.
