@@ -90,6 +90,7 @@ struct TimedBlock {
 /// included it would deepen the pipeline, and so lengthen the queue.
 #[derive(Debug, Default)]
 pub(crate) struct RoundEstimator {
+    /// The shortest since the last block that was cut without an unlocked parent.
     round_us: u64,
     /// By verifier, as its last ping stated.
     round_trips_us: BTreeMap<NodeIndex, u64>,
@@ -99,11 +100,6 @@ pub(crate) struct RoundEstimator {
 }
 
 impl RoundEstimator {
-    /// Returns the shortest round since the last block that was cut without an unlocked parent.
-    pub fn get_round_us(&self) -> u64 {
-        self.round_us
-    }
-
     /// Returns as much of the round as the distance of the verifiers explains.
     pub fn get_network_round_us(&self) -> u64 {
         self.round_us.min(self.quorum_round_trip_us.saturating_mul(MAX_ROUND_TRIPS_PER_ROUND))
@@ -249,7 +245,7 @@ mod tests {
             estimator.record_cut(height, has_unlocked_parent, cut_us);
             estimator.record_lock(height - 1, cut_us + 1);
             estimator.record_lock(height, cut_us + duration_us);
-            assert_eq!(estimator.get_round_us(), expected_us, "height {height}");
+            assert_eq!(estimator.round_us, expected_us, "height {height}");
         }
     }
 

@@ -1,8 +1,8 @@
 //! Other nodes than the leader collect votes too, which saves hops. The leader still sends both certificates, so nothing
 //! depends on this. See `journal/vote-paths.md`.
 //!
-//! Every sequencer collects commits, and sends its own clients their receipts. The verifiers of a small committee form a
-//! mesh, in which each collects the attestations. In a large one, a verifier whose pings show most sequencers in other
+//! Every sequencer collects commits, and sends its own clients their receipts. Up to `max_mesh_verifiers` verifiers form
+//! a mesh, in which each collects the attestations. Without one, a verifier whose pings show most sequencers in other
 //! sites sends them to every sequencer, and gets its locks from the nearest.
 
 use std::collections::BTreeSet;
