@@ -18,6 +18,9 @@ that had not switched to version 3 kept a weaker clock rule and unsigned freshne
   the vote on a peer that sends no final header, and the refusal of the first Python package by its `User-Agent`. That package can now pay, and then fails to decode its receipt.
 - A connected peer's certificates now count only after its final header, without exception.
 
+**Wrong guess.** The fallback of fresh reads seemed unused in the tests. But the packages' mock servers have a genesis of version 2 and refused every signed round, so most of their
+tests of restores had only run that fallback. They now sign the rounds.
+
 ## What stays, and why
 
 | Code | Reason |
