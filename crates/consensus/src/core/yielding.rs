@@ -2,7 +2,7 @@
 //!
 //! This needs no agreement, because a sequencer may always decline a view.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use attestlog_types::{Committee, NodeIndex, Role};
 
@@ -12,8 +12,8 @@ use crate::{Message, Recipients, Score};
 
 /// The interval while blocks flow. It grows to the heartbeat interval while none do.
 const MIN_PROBE_INTERVAL_US: u64 = 5_000;
-/// For this long, the verifiers' statements that a leader was slow outweigh its score.
-const SLOW_STATEMENT_LIFETIME_US: u64 = 10_000_000;
+/// For this long, a failed view, or the verifiers' statements that its leader was slow, outweigh that leader's score.
+const EVIDENCE_LIFETIME_US: u64 = 10_000_000;
 
 #[derive(Debug)]
 pub(super) struct YieldState {
@@ -27,8 +27,8 @@ pub(super) struct YieldState {
     finality_latency: RecentMinimum<20>,
     /// By verifier, the leader that it last called slow, and when.
     slow_statements: BTreeMap<NodeIndex, (NodeIndex, u64)>,
-    /// The sequencers whose last turn finalized nothing. One that cannot lead is idle, and so has the best score.
-    failed_leaders: BTreeSet<NodeIndex>,
+    /// By sequencer, when its turn last ended without finality. One that cannot lead is idle, and so has the best score.
+    failure_times_us: BTreeMap<NodeIndex, u64>,
 }
 
 impl YieldState {
@@ -45,7 +45,7 @@ impl YieldState {
             comparison_us: 0,
             finality_latency: RecentMinimum::default(),
             slow_statements: BTreeMap::new(),
-            failed_leaders: BTreeSet::new(),
+            failure_times_us: BTreeMap::new(),
         }
     }
 
@@ -80,7 +80,7 @@ impl YieldState {
         let leader = context.committee.get_view_sequencer(view);
         let has_declined = protocol.is_yielding(leader) || protocol.has_sequencer_ended(context, view);
         if !protocol.view.has_finality && !has_declined && context.is_sequencer_live(leader) {
-            self.failed_leaders.insert(leader);
+            self.failure_times_us.insert(leader, context.clock.get_now_us());
         }
         if protocol.view.has_finality && protocol.is_yielding(leader) {
             self.scores.record_yielded_term();
@@ -115,7 +115,7 @@ impl YieldState {
         let now_us = context.clock.get_now_us();
         let is_called_slow = |sequencer| {
             let statements = self.slow_statements.iter().filter(|(_, (leader, time_us))| {
-                *leader == sequencer && now_us < time_us + SLOW_STATEMENT_LIFETIME_US
+                *leader == sequencer && now_us < time_us + EVIDENCE_LIFETIME_US
             });
             context.committee.is_blocking(context.sum_stake(statements.map(|(verifier, _)| *verifier)))
         };
@@ -124,7 +124,10 @@ impl YieldState {
         let min_arrival_us = now_us.saturating_sub(3 * context.config.heartbeat_interval_us);
         self.scores.iter_faster_sequencers(min_arrival_us).any(|sequencer| {
             context.is_sequencer_live(sequencer)
-                && !self.failed_leaders.contains(&sequencer)
+                && self
+                    .failure_times_us
+                    .get(&sequencer)
+                    .is_none_or(|time_us| now_us >= time_us + EVIDENCE_LIFETIME_US)
                 && !is_listed(sequencer)
                 && !is_called_slow(sequencer)
         })
@@ -143,9 +146,6 @@ impl Core {
     pub(super) fn advance_yielding(&mut self) {
         let Self { context, protocol, yielding, .. } = self;
         let previous = yielding.scores.own;
-        if protocol.view.has_finality {
-            yielding.failed_leaders.remove(&protocol.get_view_sequencer(context));
-        }
         yielding.send_probes(context, protocol);
         if let Some(stall_us) = yielding.probe.take_stall_us(context.clock.get_now_us()) {
             #[cfg(feature = "fault-injection")]

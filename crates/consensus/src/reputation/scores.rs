@@ -26,6 +26,7 @@ const MAX_COUNTED_STALL_US: u64 = 1_000_000;
 /// Leading loads a machine, so every leader can look slow. Each yielded term beyond a burst doubles the threshold.
 const YIELD_INTERVAL_US: u64 = 10_000_000;
 const YIELD_BURST: u64 = 3;
+const MAX_DOUBLINGS: u64 = 8;
 const DELAY_TIME_CONSTANT_US: u64 = 2_000_000;
 
 /// What a sequencer states about itself.
@@ -100,7 +101,9 @@ impl Scoreboard {
     }
 
     pub fn record_yielded_term(&mut self) {
-        self.yield_debt_end_us = self.yield_debt_end_us.max(self.updated_us) + YIELD_INTERVAL_US;
+        let max_end_us = self.updated_us + (YIELD_BURST + MAX_DOUBLINGS) * YIELD_INTERVAL_US;
+        self.yield_debt_end_us =
+            (self.yield_debt_end_us.max(self.updated_us) + YIELD_INTERVAL_US).min(max_end_us);
     }
 
     /// Iterates over the clearly faster sequencers that have stated since `min_arrival_us` that they would lead.
@@ -118,7 +121,7 @@ impl Scoreboard {
 
     fn compute_step(&self, cost: u64) -> i64 {
         let yield_count = self.yield_debt_end_us.saturating_sub(self.updated_us).div_ceil(YIELD_INTERVAL_US);
-        let doubling_count = yield_count.saturating_sub(YIELD_BURST).min(16);
+        let doubling_count = yield_count.saturating_sub(YIELD_BURST);
         let threshold_cost =
             (2 * (HANDOVER_ROUNDS * self.round_us).max(MIN_HANDOVER_US).pow(2)) << doubling_count;
         (cost.saturating_mul(THRESHOLD as u64) / threshold_cost).min(MAX_EXCESS as u64) as i64
