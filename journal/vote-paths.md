@@ -45,16 +45,18 @@ All rows but the first are one binary, with the [derived pipeline](pipeline-dept
 
 ## The decision
 
-`Commit` goes to every sequencer. The mesh is the faster way to form the lock, but it is off by default (`tuning.max_mesh_verifiers`), because these simulator tests fail with it
-and the cause is not known yet:
+`Commit` goes to every sequencer, and up to 48 verifiers form a mesh (7 on one machine, where all of its packets cost the same cores). Larger committees keep the collectors.
 
-| Test | With the mesh |
+The mesh was first left off, because two simulated overloads failed with it: `pause_during_an_overload_of_slow_nodes_keeps_the_rate` kept 75 to 83% of the rate, where 85% is required, and
+`overload_of_single_signatures_keeps_the_rate_and_lists_nobody` failed once. The rule for slow disks was too narrow. A verifier now also waits for the leader's lock when it needs over 20 ms to
+execute and sync a block, so an overload takes the earlier path. Both tests then pass. Final transfers a second in the first one, without / with the pause, for seeds 0 to 5:
+
+| Lock | Rates |
 | --- | --- |
-| `pause_during_an_overload_of_slow_nodes_keeps_the_rate` | 75 to 83% of the rate remains after the pause, and 85% is required. |
-| `overload_of_single_signatures_keeps_the_rate_and_lists_nobody` | It failed in the one run with the first version of the derived pipeline. |
-| Two expected failures with three liars and a flooding client | The recorded strategies kept the bound in most builds, so they would no longer show the known issue. |
+| From the leader | 1,122 / 893, 1,044 / 962, 1,044 / 909, 1,075 / 952, 1,007 / 972, 1,163 / 1,005 |
+| The mesh, with that rule | 1,077 / 987, 970 / 1,011, 995 / 956, 1,035 / 1,022, 992 / 912, 1,056 / 1,032 |
 
-To make it the default, set 48 in `CoreConfig`, keep a share of the random seeds without it, and limit it on one machine, where all of its packets cost the same cores.
+Seed 0 misses the 85% without the mesh too, so that test's margin is within the variation between seeds.
 
 ## Other packets and hand-offs
 

@@ -125,6 +125,8 @@ def test_standbys_take_over_from_a_leader_that_sends_them_nothing(faulty_cluster
 
 def test_log_resumes_after_a_hidden_lock_and_many_rivals(faulty_cluster):
     cluster = start_cluster(faulty_cluster)
+    # In a mesh, the verifiers would assemble the lock themselves.
+    cluster.apply_tuning(max_mesh_verifiers=0)
     cluster.kill_nodes(*set(SEQUENCERS) - {LIAR})
     cluster.set_faults([LIAR], sequencer="hide_lock")
     pattern = re.compile(r"published the lock of block (\w+) at height (\d+)")

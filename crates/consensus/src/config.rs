@@ -22,8 +22,6 @@ pub struct CoreConfig {
     /// reads lag by up to this long; receipts do not. See `journal/handover.md`.
     pub verifier_finality_spacing_us: u64,
     /// Up to this many verifiers send their attestations to each other, at a packet for each pair and block.
-    /// With 31 verifiers on separate machines that lowers the median by 3 to 8 ms. It is off by default, because two
-    /// simulated overloads fail with it. Use 48 where verifiers have spare cores. See `journal/vote-paths.md`.
     pub max_mesh_verifiers: usize,
 
     /// The length of a term in which a verifier asks for a rotation, from the entry into its view. It lasts at least until
@@ -94,7 +92,7 @@ impl Default for CoreConfig {
             max_block_spacing_us: 200_000,
             max_block_operations: MAX_BLOCK_ENTRIES,
             verifier_finality_spacing_us: 15_000,
-            max_mesh_verifiers: 0,
+            max_mesh_verifiers: 48,
             term_us: 2_000_000,
             long_term_us: 40_000_000,
             term_grace_us: 500_000,

@@ -51,6 +51,8 @@ use crate::trace::Tracer;
 /// More threads do not help at any measured load.
 const MAX_COMPUTE_THREADS: usize = 8;
 const MAX_IO_THREADS: usize = 4;
+/// On one machine a hop is short, and all packets of a mesh cost the same cores. See `journal/vote-paths.md`.
+const MAX_SINGLE_MACHINE_MESH_VERIFIERS: usize = 7;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs the node `name` until SIGTERM, SIGINT or a failure.
@@ -63,7 +65,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         .or_else(|error| directory.get_node_key_path(name).exists().then_some(()).ok_or(error))?;
     // Neither must an unusable key. Which key signs is known only once the log is open.
     directory.load_node_key(name)?;
-    let config = directory.load_node_config(name)?;
+    let mut config = directory.load_node_config(name)?;
     check_address_space()?;
     let data_directory = directory.get_data_directory(name)?;
     let file_system = Arc::new(RealFileSystem);
@@ -77,6 +79,9 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
     let membership = load_membership(directory, name, (&store.reader, &mut store.writer))?;
+    if directory.load_peer_config(&membership)?.is_single_machine() {
+        config.tuning.max_mesh_verifiers.get_or_insert(MAX_SINGLE_MACHINE_MESH_VERIFIERS);
+    }
     let settings = NodeSettings::new(&config.tuning, &membership.epochs);
     let (event_sender, events) = mpsc::unbounded_channel();
     let (catch_up_sender, catch_up_events) = std::sync::mpsc::channel();

@@ -128,6 +128,10 @@ fn generate_setup(seed: u64, rng: &mut SmallRng) -> Setup {
     if setup.core.term_us < 2_000 * MILLISECOND {
         setup.core.long_term_us = setup.core.term_us;
     }
+    // A quarter of the seeds take the path of a large committee.
+    if setup.seed % 4 == 1 {
+        setup.core.max_mesh_verifiers = 0;
+    }
     setup.core.max_block_operations = choose(rng, &[4, 16, 1_000]);
     let eager = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
     let scaled =

@@ -1,8 +1,8 @@
 //! Other nodes than the leader collect votes too, which saves hops. The leader still sends both certificates, so nothing
 //! depends on this. See `journal/vote-paths.md`.
 //!
-//! Every sequencer collects commits, and sends its own clients their receipts. Up to `max_mesh_verifiers` verifiers form
-//! a mesh, in which each collects the attestations. Without one, a verifier whose pings show most sequencers in other
+//! Every sequencer collects commits, and sends its own clients their receipts. The verifiers of a small committee form a
+//! mesh, in which each collects the attestations. In a large one, a verifier whose pings show most sequencers in other
 //! sites sends them to every sequencer, and gets its locks from the nearest.
 
 use std::collections::BTreeSet;
@@ -17,9 +17,9 @@ use crate::{Action, Message, Proposal, Recipients};
 
 /// A faulty leader can sign any number of proposals.
 const MAX_OPEN_TALLIES: usize = 4 * MAX_ATTESTED_DEPTH as usize;
-/// A verifier with longer syncs waits for the leader's lock. That comes with the end of a term, so one sync covers both
-/// the commit and the timeout, which saves more than the hop.
-const MAX_MESH_SYNC_US: u64 = 20_000;
+/// A verifier that needs longer for a block waits for the leader's lock. That comes with the end of a term, so one sync
+/// covers both the commit and the timeout, which saves more than the hop.
+const MAX_MESH_BLOCK_US: u64 = 20_000;
 
 /// The verifiers whose last ping named this sequencer as their nearest.
 #[derive(Debug, Default)]
@@ -83,7 +83,8 @@ impl Core {
             }
             Role::Verifier
                 if context.config.uses_mesh(&context.committee)
-                    && self.verifier.get_sync_duration_us() <= MAX_MESH_SYNC_US =>
+                    && self.verifier.get_sync_duration_us().max(self.monitor.latency.get_last_local_us())
+                        <= MAX_MESH_BLOCK_US =>
             {
                 &[Phase::Attest]
             }

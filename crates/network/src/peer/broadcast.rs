@@ -39,9 +39,7 @@ impl Broadcaster {
     pub fn new(config: &PeerConfig, session: SessionId) -> Self {
         let is_relayed = match config.dissemination.method {
             // On one machine every copy costs the same cores, so relaying only adds work.
-            DisseminationMethod::Automatic => {
-                !config.peer_addresses.values().all(|address| is_loopback(address))
-            }
+            DisseminationMethod::Automatic => !config.is_single_machine(),
             DisseminationMethod::Direct => false,
             DisseminationMethod::Stripes => true,
         };
@@ -74,6 +72,13 @@ impl Broadcaster {
 
     pub fn set_session(&self, peer: NodeIndex, session: SessionId) {
         self.disseminator.lock().set_session(peer, session);
+    }
+}
+
+impl PeerConfig {
+    /// Whether every peer address is a loopback address.
+    pub fn is_single_machine(&self) -> bool {
+        self.peer_addresses.values().all(|address| is_loopback(address))
     }
 }
 
