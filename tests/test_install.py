@@ -22,7 +22,7 @@ def test_cargo_run_selects_the_normal_binary():
 def test_version_is_above_that_of_earlier_releases():
     """The wheel and the jar take this version, and pip and Maven upgrade only to a higher one."""
     version = run_command(get_binary_path(), "--version", directory=REPOSITORY).split()[1]
-    assert [int(part) for part in version.split(".")] > [0, 1, 0]
+    assert [int(part) for part in version.split(".")] > [0, 3, 0]
 
 
 def test_release_archive_runs_the_demo(tmp_path):

@@ -4,7 +4,7 @@
 
   <groupId>io.attestlog</groupId>
   <artifactId>attestlog</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <name>attestlog</name>
   <description>A client for the attestlog payment log that verifies every outcome, balance and block</description>
   <licenses>
