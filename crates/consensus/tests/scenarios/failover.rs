@@ -1,5 +1,8 @@
 //! Sequencers that crash, pause or are cut off.
 
+use attestlog_consensus::CoreConfig;
+use attestlog_types::testing::TestCluster;
+
 use crate::cluster::{Cluster, MS, SECOND};
 
 /// Applies `fault` to the next `count` sequencers, and returns the longest gap in finality afterwards.
@@ -40,14 +43,17 @@ fn paused_or_partitioned_sequencers_cost_three_heartbeat_intervals() {
 
 #[test]
 fn resumed_sequencer_catches_up_and_leads_again() {
-    let mut cluster = Cluster::start_default(4);
+    let config = CoreConfig { long_term_us: 2 * SECOND, ..CoreConfig::default() };
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
     let sequencer = cluster.get_sequencer(0);
     cluster.pause_node(sequencer);
     cluster.run_for(3 * SECOND);
     cluster.resume_node(sequencer);
     let start_us = cluster.now_us;
     cluster.wait_until_healthy(SECOND);
-    cluster.wait_until(9 * SECOND, |cluster| cluster.get_status(sequencer).leading);
+    // It yields for its own pause first.
+    cluster.wait_until(4 * SECOND, |cluster| !cluster.get_status(sequencer).is_yielding);
+    cluster.wait_until(7 * SECOND, |cluster| cluster.get_status(sequencer).leading);
     cluster.run_for(SECOND);
     assert!(cluster.get_status(sequencer).leading);
     assert!(cluster.get_longest_gap_us(start_us) < 50 * MS);
