@@ -11,7 +11,7 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
-| An import of release 0.1.0 pays again if its journal and results are lost and every node has pruned that release's blocks. | `connectors/pruned_released_import_pays_again` |
+| An import of release 0.1.0 pays again if its journal and results are lost and every node has pruned that release's blocks. | `tests/test_stored_imports.py` |
 | A node that falsely states an archive lets the last nodes with the whole log leave. | `crates/catchup/src/readiness.rs` |
 | After `retention` is raised on a majority, no status reports that only one node holds the blocks that they had pruned. Wiping that node loses them. | `crates/catchup/tests/catch_up/history_gate.rs` |
 | A signed block is replaced if its sequencer and all its signers are dead, paused, cut off or late during the handover. No client had a receipt. | `core/k50_signed_block_replaced` |
@@ -33,16 +33,16 @@ Each test is marked as expected to fail.
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
 | A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
-| Before protocol version 3, reboots and liars can add a second clock step. From it on, a liar can spend the step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |
-| A lying sequencer can date a late payment of a 0.2.0 client back into a stall, and can use up an id whose signer lacks a permission. | `crates/simulator/tests/simulator/clocks.rs`, `crates/replica/src/admission.rs` |
+| A liar can spend the clock step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |
+| A lying sequencer can date a late payment back into a stall if its client does not wait for a new block, and can use up an id whose signer lacks a permission. | `crates/simulator/tests/simulator/clocks.rs`, `crates/replica/src/admission.rs` |
 | A gateway that reaches only lying sequencers that refuse every envelope stays ready. | `crates/cli/tests/faulty_replies/diagnoses.rs` |
 
 ### Hangs and delays
 
 | Trigger and effect | Test |
 | --- | --- |
-| After a restore, a node that returns on its earlier disk stops the cluster if it lies, if it runs 0.2.0 and returns within 4 s, or if its lock is within 2 views and 64 blocks of the new log. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs`, `crates/driver/src/driver/replaced_logs.rs`, `crates/driver/src/driver/replaced_lock.rs` |
-| The log stops if needed verifiers have syncs of over 1 s, those with a third of the stake do not, and a sequencer lies or runs 0.2.0, or a verifier withholds its votes. | `crates/simulator/tests/simulator/slow_links.rs` |
+| After a restore, a node that returns on its earlier disk stops the cluster if it lies, or if its lock is within 2 views and 64 blocks of the new log. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs`, `crates/driver/src/driver/replaced_lock.rs` |
+| The log stops if needed verifiers have syncs of over 1 s, those with a third of the stake do not, and a sequencer lies, or a verifier withholds its votes. | `crates/simulator/tests/simulator/slow_links.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
 | Three liars stop the log for 5.1 s if the fourth sequencer has only just stopped equivocating. | `crates/simulator/tests/simulator/random.rs` |
 | An overload leaves only a part of the capacity if the nodes are 7 or more times slower than the reference, or the network far slower than the processors. | `crates/simulator/tests/simulator/overload.rs` |
@@ -73,7 +73,6 @@ Each test is marked as expected to fail.
 | A node that cannot seal its blocks keeps every id in memory, and grows by about 2 MB/s at 90,000 transfers/s. | `crates/catchup/tests/catch_up/lookups.rs` |
 | A package opens a connection for each concurrent `read_head` and read of an unknown account, so about 1,000 use up the usual limit of descriptors. | `connectors/unshared_reads_exhaust_descriptors` |
 | With one archive, `history_at_risk` shows where snapshots are rarer than `retention`. | `crates/storage/tests/storage/retention/last_copies.rs` |
-| During an upgrade, nodes of 0.2.0 log a warning for each message that they do not know. | `operator/upgrade_makes_released_nodes_warn` |
 | Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it. | `clients/tests/test_java_cluster.py` |
 
 ### Without a test
