@@ -14,13 +14,13 @@ const MAX_UNANSWERED_WEIGHT: usize = 1 << 17;
 const OLD_COPY_DIVISOR: usize = 4;
 /// The shortest of this many pings counts, because a busy process delays some.
 const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
-/// How long a sequencer that has failed an envelope is avoided. Each further failure multiplies it.
-const MIN_AVOIDANCE: Duration = Duration::from_secs(2);
+/// How long a sequencer that has failed an envelope is avoided.
+const MIN_AVOIDANCE: Duration = Duration::from_millis(250);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(64);
-/// Each attempt delays the envelopes of one retry timeout, which must stay below 1% of all.
+/// A failure multiplies the avoidance by this, and about 90 timely answers undo that, so failures stay near 1% of all.
 const AVOIDANCE_FACTOR: u32 = 16;
 
-/// The state of one connection.
+/// Only the avoidance outlasts a connection.
 #[derive(Default)]
 pub(super) struct Link {
     pub is_connected: bool,
@@ -40,9 +40,18 @@ pub(super) struct Link {
     old_requests: BTreeSet<RequestId>,
     old_weight: usize,
     round_trips: VecDeque<Duration>,
+    /// The unanswered requests for which another sequencer has sent a receipt, each with the time at which it fails them.
+    overtaken: BTreeMap<RequestId, Instant>,
+    avoidance: Duration,
+    avoidance_end_time: Option<Instant>,
 }
 
 impl Link {
+    /// Returns the state after the connection has closed. Closing one must not end an avoidance.
+    pub fn create_closed(&self) -> Self {
+        Self { avoidance: self.avoidance, avoidance_end_time: self.avoidance_end_time, ..Self::default() }
+    }
+
     pub fn get_available_weight(&self) -> usize {
         let credit = self.credit.saturating_sub(self.sent_weight).try_into().unwrap_or(usize::MAX);
         MAX_UNANSWERED_WEIGHT.saturating_sub(self.unanswered_weight).min(credit)
@@ -73,10 +82,6 @@ impl Link {
         }
     }
 
-    pub fn holds_late_envelope(&self, timeout: Duration, now: Instant) -> bool {
-        self.unanswered.values().next().is_some_and(|(_, send_time)| *send_time + timeout <= now)
-    }
-
     /// Returns the send times of the oldest and the newest unanswered request.
     pub fn find_unanswered_times(&self) -> Option<(Instant, Instant)> {
         Some((self.unanswered.first_key_value()?.1.1, self.unanswered.last_key_value()?.1.1))
@@ -92,13 +97,36 @@ impl Link {
     }
 
     /// Returns false if the sequencer did not hold the envelope.
-    pub fn record_answer(&mut self, request_id: RequestId) -> bool {
+    pub fn record_answer(&mut self, request_id: RequestId, now: Instant) -> bool {
         let Some((weight, _)) = self.unanswered.remove(&request_id) else { return false };
         self.unanswered_weight -= weight;
         if self.old_requests.remove(&request_id) {
             self.old_weight -= weight;
         }
+        match self.overtaken.remove(&request_id) {
+            Some(deadline) if deadline < now => self.record_failure(now),
+            _ => self.avoidance -= self.avoidance / 32,
+        }
         true
+    }
+
+    /// Any sequencer that has the envelope can answer within a round trip of another's receipt.
+    pub fn record_other_receipt(&mut self, request_id: RequestId, deadline: Instant) {
+        if self.unanswered.contains_key(&request_id) {
+            self.overtaken.insert(request_id, deadline + self.find_round_trip().unwrap_or_default());
+        }
+    }
+
+    pub fn record_failure(&mut self, now: Instant) {
+        if self.avoidance_end_time <= Some(now) {
+            self.avoidance = (AVOIDANCE_FACTOR * self.avoidance).clamp(MIN_AVOIDANCE, MAX_AVOIDANCE);
+            self.avoidance_end_time = Some(now + self.avoidance);
+        }
+    }
+
+    /// A silent sequencer is avoided until it answers, so no further envelope is spent on testing it.
+    pub fn is_avoided(&self, now: Instant) -> bool {
+        self.avoidance_end_time > Some(now) || self.overtaken.values().next().is_some_and(|time| *time < now)
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {
@@ -108,27 +136,5 @@ impl Link {
 
     pub fn find_round_trip(&self) -> Option<Duration> {
         self.round_trips.iter().min().copied()
-    }
-}
-
-/// Outlasts the connections, so that a sequencer cannot clear it by closing one.
-#[derive(Default)]
-pub(super) struct Avoidance {
-    end_time: Option<Instant>,
-    duration: Duration,
-}
-
-impl Avoidance {
-    pub fn is_active(&self, now: Instant) -> bool {
-        self.end_time.is_some_and(|time| now < time)
-    }
-
-    pub fn record_failure(&mut self, now: Instant) {
-        if !self.is_active(now) {
-            let is_repeated = self.end_time.is_some_and(|time| now < time + MAX_AVOIDANCE);
-            self.duration =
-                if is_repeated { MAX_AVOIDANCE.min(AVOIDANCE_FACTOR * self.duration) } else { MIN_AVOIDANCE };
-            self.end_time = Some(now + self.duration);
-        }
     }
 }

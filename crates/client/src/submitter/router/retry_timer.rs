@@ -14,26 +14,19 @@ const SLACK: Duration = Duration::from_millis(10);
 const DECAY_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(super) struct RetryTimer {
-    block_interval: Duration,
     max_timeout: Duration,
     /// It rises at once, because copies would add to an overload.
     peak_latency: Duration,
     next_decay_time: Option<Instant>,
-    /// The lowest `peak_latency`. Each slowdown raises it by a sixteenth, so that a lasting one becomes normal.
-    baseline_latency: Duration,
-    last_slowdown_time: Option<Instant>,
 }
 
 impl RetryTimer {
     /// `id_window` is how long after its time an id is valid. A copy must arrive well within it.
     pub fn new(block_interval: Duration, id_window: Duration) -> Self {
         Self {
-            block_interval,
             max_timeout: (MAX_TIMEOUT + block_interval).min(id_window / 2),
             peak_latency: INITIAL_PEAK_LATENCY + block_interval,
             next_decay_time: None,
-            baseline_latency: MAX_TIMEOUT / 2 + block_interval,
-            last_slowdown_time: None,
         }
     }
 
@@ -46,25 +39,11 @@ impl RetryTimer {
     }
 
     pub fn record_latency(&mut self, latency: Duration, now: Instant) {
-        // A leader with a backlog ignores the interval for a while.
-        let latency = latency.max(self.block_interval);
         if latency >= self.peak_latency {
             self.peak_latency = latency.min(self.max_timeout);
         } else if self.next_decay_time.is_none_or(|time| time <= now) {
             self.next_decay_time = Some(now + DECAY_INTERVAL);
             self.peak_latency -= (self.peak_latency - latency) / 16;
-            self.baseline_latency = self.baseline_latency.min(self.peak_latency);
         }
-    }
-
-    /// Returns whether a receipt at `now` would have been late at the baseline. That is true once in a round trip.
-    pub fn detect_slowdown(&mut self, send_time: Instant, now: Instant) -> bool {
-        let is_slowdown = now - send_time > 2 * self.baseline_latency + SLACK
-            && self.last_slowdown_time.is_none_or(|time| time <= send_time);
-        if is_slowdown {
-            self.baseline_latency += self.baseline_latency / 16;
-            self.last_slowdown_time = Some(now);
-        }
-        is_slowdown
     }
 }

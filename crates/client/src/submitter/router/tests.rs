@@ -31,7 +31,7 @@ impl Client {
         let (index, _) = self.router.select_sequencer(demand, self.now)?;
         self.router.add_envelope(self.next_request_id, WEIGHT, self.now);
         self.router.record_first_send(index, self.next_request_id);
-        self.router.record_backlog_wait(self.next_request_id, demand.waiting_since, self.now);
+        self.router.record_new_envelope(self.next_request_id, demand, self.now);
         self.next_request_id += 1;
         Some(index)
     }
@@ -50,8 +50,8 @@ impl Client {
     }
 
     fn deliver_receipt(&mut self, index: usize, request_id: RequestId) {
-        assert!(self.router.handle_answer(index, request_id));
-        self.router.handle_receipt(request_id, self.now);
+        assert!(self.router.handle_answer(index, request_id, self.now));
+        self.router.handle_receipt(index, request_id, self.now);
         self.router.remove_envelope(request_id);
     }
 }
@@ -269,7 +269,7 @@ fn disconnect_after_a_delayed_copy_leaks_no_weight() {
     for (index, request_id) in
         [(1, 0), (2, 0), (3, 0)].into_iter().chain(copies).chain(repeated_sends.clone())
     {
-        client.router.handle_answer(index, request_id);
+        client.router.handle_answer(index, request_id, client.now);
     }
     let weights: Vec<_> = client.router.links.iter().map(Link::get_unanswered_weight).collect();
     assert_eq!((repeated_sends, weights), (vec![], vec![0; 4]));
