@@ -42,7 +42,9 @@ def test_clients_send_one_copy_and_spread_out_and_two_generators_share_a_cluster
     # Of the 900 envelopes, only late ones are copied to the other sequencers. A busy machine makes some late,
     # so for CI the simulator's `load_below_the_capacity_is_carried` requires that there are none.
     first_counts = cluster.count_admitted_envelopes()
-    late_count = (sum(first_counts.values()) - 900) / (len(SEQUENCERS) - 1)
+    # Each client may hedge 4% of its envelopes, and one more.
+    max_hedge_count = 900 // 25 + 8
+    late_count = (sum(first_counts.values()) - 900 - max_hedge_count) / (len(SEQUENCERS) - 1)
     assert late_count <= (0 if HAS_IDLE_CORES else 450)
 
     processes = [

@@ -26,6 +26,8 @@ pub struct OverloadOutcome {
     pub final_rate: u64,
     /// Transfers that the submitters sent after the first time, for each final one.
     pub resend_ratio: f64,
+    /// The most times that one transfer was sent. A hedge makes it 2, and a retry timeout 4.
+    pub max_send_count: u32,
     /// Of all submitters. A transfer without a receipt counts until the end of the run.
     pub p99_us: u64,
     pub small_submitter_p99_us: u64,
@@ -82,10 +84,12 @@ pub fn run_overload(
     };
     let period = WARM_UP_US..WARM_UP_US + duration_us;
     let (first_view, first_resent_count) = run_until(&mut simulation, period.start)?;
+    simulation.submitters.payments.max_send_count = 0;
     if pauses_verifiers {
         (0..verifier_count).for_each(|node| simulation.pause_node(node, PAUSE_US));
     }
     let (last_view, last_resent_count) = run_until(&mut simulation, period.end)?;
+    let max_send_count = simulation.submitters.payments.max_send_count;
     run_until(&mut simulation, period.end + COOL_DOWN_US)?;
 
     let (payments, now_us) = (simulation.get_payments(), simulation.get_now_us());
@@ -108,6 +112,7 @@ pub fn run_overload(
         offered_rate: measured.len() as u64 * SECOND / duration_us,
         final_rate: final_count as u64 * SECOND / duration_us,
         resend_ratio: (last_resent_count - first_resent_count) as f64 / final_count.max(1) as f64,
+        max_send_count,
         p99_us: compute_p99_us(measured.clone(), now_us),
         small_submitter_p99_us: compute_p99_us(measured.filter(|it| it.submitter == 0), now_us),
         listed_sequencer_count: listed_sequencers.len(),

@@ -152,7 +152,8 @@ impl Intake {
     fn take_unsent_batches(&mut self, is_stalled: bool) -> Vec<(NodeIndex, StreamMessage)> {
         // The blocks of a stalled or replaced leader may be abandoned.
         let omits_included = !is_stalled && !self.has_unannounced_leader;
-        let successor = self.successor.filter(|_| is_stalled);
+        // A leader may be stalled by its own link.
+        let successor = self.successor.filter(|_| is_stalled && !self.own_stream.is_leading);
         let mut messages = Vec::new();
         for &peer in self.builders.iter().chain(&successor).filter(|peer| **peer != self.node) {
             let is_included = |hash: &_| omits_included && self.recent_blocks.contains_envelope(hash);

@@ -1,6 +1,6 @@
 //! The record of the submitters' payments, and the check of their outcomes.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use attestlog_client::Outcome;
@@ -24,7 +24,8 @@ pub(crate) struct Payments {
     pub records: Vec<Payment>,
     /// Counts each send of a transfer after its first.
     pub resent_count: u64,
-    sent_ids: HashSet<TransferId>,
+    pub max_send_count: u32,
+    send_counts: HashMap<TransferId, u32>,
     /// By index in `records`. The engine's callbacks append to it.
     outcomes: Arc<Mutex<Vec<(usize, Outcome)>>>,
 }
@@ -55,7 +56,12 @@ impl Payments {
 
     pub(super) fn record_sent_envelopes(&mut self, envelopes: &[Envelope]) {
         let operations = envelopes.iter().flat_map(Envelope::get_operations);
-        self.resent_count += operations.filter(|it| !self.sent_ids.insert(it.id)).count() as u64;
+        for operation in operations {
+            let send_count = self.send_counts.entry(operation.id).or_default();
+            *send_count += 1;
+            self.resent_count += u64::from(*send_count > 1);
+            self.max_send_count = self.max_send_count.max(*send_count);
+        }
     }
 
     pub(super) fn check_outcomes(&mut self, world: &mut World) {

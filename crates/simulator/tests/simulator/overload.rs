@@ -16,7 +16,7 @@ fn load_below_the_capacity_is_carried() {
         assert!(outcome.offered_rate > rate * 19 / 20, "{outcome:?}");
         assert!(outcome.final_rate.abs_diff(outcome.offered_rate) < rate / 20, "{outcome:?}");
         assert!(outcome.p99_us.max(outcome.small_submitter_p99_us) <= MAX_NORMAL_P99_US, "{outcome:?}");
-        assert_eq!(outcome.resend_ratio, 0.0, "{outcome:?}");
+        assert!(outcome.max_send_count <= 2 && outcome.resend_ratio <= 0.04, "{outcome:?}");
         assert_eq!((outcome.listed_sequencer_count, outcome.recovery_us), (0, Some(0)), "{outcome:?}");
     }
 }

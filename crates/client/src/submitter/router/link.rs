@@ -1,6 +1,7 @@
 //! What the router knows about its connection to one sequencer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 use std::time::Duration;
 
 use attestlog_types::wire::Availability;
@@ -17,12 +18,12 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 /// How long a sequencer that has failed an envelope is avoided.
 const MIN_AVOIDANCE: Duration = Duration::from_millis(250);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(64);
-/// A failure multiplies the avoidance by this, and about 90 timely answers undo that, so failures stay near 1% of all.
+/// A failure multiplies the avoidance by this, and about 21 timely answers undo that. The hedges cover rarer failures.
 const AVOIDANCE_FACTOR: u32 = 16;
 
 /// Only the avoidance outlasts a connection.
 #[derive(Default)]
-pub(super) struct Link {
+pub(crate) struct Link {
     pub is_connected: bool,
     pub availability: Availability,
     pub credit: u64,
@@ -40,16 +41,18 @@ pub(super) struct Link {
     old_requests: BTreeSet<RequestId>,
     old_weight: usize,
     round_trips: VecDeque<Duration>,
-    /// The unanswered requests for which another sequencer has sent a receipt, each with the time at which it fails them.
-    overtaken: BTreeMap<RequestId, Instant>,
+    /// The unanswered requests for which another sequencer has sent a receipt, each with the deadline for this one's
+    /// answer and whether this is the origin. A lying leader could otherwise get all others avoided with one envelope.
+    overtaken: BTreeMap<RequestId, (Instant, bool)>,
     avoidance: Duration,
     avoidance_end_time: Option<Instant>,
 }
 
 impl Link {
-    /// Returns the state after the connection has closed. Closing one must not end an avoidance.
-    pub fn create_closed(&self) -> Self {
-        Self { avoidance: self.avoidance, avoidance_end_time: self.avoidance_end_time, ..Self::default() }
+    /// Returns the `uncopied` envelopes.
+    pub fn close_connection(&mut self) -> BTreeMap<RequestId, Instant> {
+        let Self { avoidance, avoidance_end_time, .. } = *self;
+        mem::replace(self, Self { avoidance, avoidance_end_time, ..Self::default() }).uncopied
     }
 
     pub fn get_available_weight(&self) -> usize {
@@ -63,6 +66,12 @@ impl Link {
 
     pub fn can_send(&self, weight: usize) -> bool {
         self.is_connected && (self.unanswered.is_empty() || weight <= self.get_available_weight())
+    }
+
+    /// Assumes that each of `copies` has `weight` too.
+    pub fn can_send_after_copies(&self, weight: usize) -> bool {
+        (self.copies.is_empty() && self.can_send(weight))
+            || weight * (self.copies.len() + 1) <= self.get_available_weight()
     }
 
     /// Returns the first recent copy, or else the first old one.
@@ -104,16 +113,17 @@ impl Link {
             self.old_weight -= weight;
         }
         match self.overtaken.remove(&request_id) {
-            Some(deadline) if deadline < now => self.record_failure(now),
-            _ => self.avoidance -= self.avoidance / 32,
+            Some((deadline, true)) if deadline < now => self.record_failure(now),
+            _ => self.avoidance -= self.avoidance / 8,
         }
         true
     }
 
     /// Any sequencer that has the envelope can answer within a round trip of another's receipt.
-    pub fn record_other_receipt(&mut self, request_id: RequestId, deadline: Instant) {
+    pub fn record_other_receipt(&mut self, request_id: RequestId, deadline: Instant, is_origin: bool) {
         if self.unanswered.contains_key(&request_id) {
-            self.overtaken.insert(request_id, deadline + self.find_round_trip().unwrap_or_default());
+            self.overtaken
+                .insert(request_id, (deadline + self.find_round_trip().unwrap_or_default(), is_origin));
         }
     }
 
@@ -126,7 +136,7 @@ impl Link {
 
     /// A silent sequencer is avoided until it answers, so no further envelope is spent on testing it.
     pub fn is_avoided(&self, now: Instant) -> bool {
-        self.avoidance_end_time > Some(now) || self.overtaken.values().next().is_some_and(|time| *time < now)
+        self.avoidance_end_time > Some(now) || !self.overtaken.is_empty()
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration) {

@@ -10,40 +10,60 @@ const MAX_TIMEOUT: Duration = Duration::from_millis(500);
 const INITIAL_PEAK_LATENCY: Duration = Duration::from_millis(160);
 /// Covers the scheduling noise that does not shrink with the latency.
 const SLACK: Duration = Duration::from_millis(10);
+/// Covers the resolution of timers.
+const HEDGE_SLACK: Duration = Duration::from_millis(2);
 /// The peak latency moves a sixteenth of the way to a lower sample, at most once in this time.
 const DECAY_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(super) struct RetryTimer {
+    block_interval: Duration,
     max_timeout: Duration,
     /// It rises at once, because copies would add to an overload.
     peak_latency: Duration,
     next_decay_time: Option<Instant>,
+    /// A moving average, and its lowest value. Each slowdown raises that, so that a lasting one becomes normal.
+    mean_latency: Option<(Duration, Duration)>,
 }
 
 impl RetryTimer {
     /// `id_window` is how long after its time an id is valid. A copy must arrive well within it.
     pub fn new(block_interval: Duration, id_window: Duration) -> Self {
         Self {
+            block_interval,
             max_timeout: (MAX_TIMEOUT + block_interval).min(id_window / 2),
             peak_latency: INITIAL_PEAK_LATENCY + block_interval,
             next_decay_time: None,
+            mean_latency: None,
         }
     }
 
+    /// It leaves a hedge the time to succeed.
     pub fn get_timeout(&self) -> Duration {
-        self.max_timeout.min(2 * self.peak_latency + SLACK)
+        self.max_timeout.min(2 * self.peak_latency.max(self.find_hedge_delay().unwrap_or_default()) + SLACK)
     }
 
     pub fn get_max_timeout(&self) -> Duration {
         self.max_timeout
     }
 
-    pub fn record_latency(&mut self, latency: Duration, now: Instant) {
+    pub fn find_hedge_delay(&self) -> Option<Duration> {
+        self.mean_latency.map(|(mean, _)| mean * 3 / 2 + HEDGE_SLACK)
+    }
+
+    /// Returns whether `latency` shows a slowdown. The timers follow a gradual one, so they never expose it.
+    pub fn record_latency(&mut self, latency: Duration, now: Instant) -> bool {
+        // A leader with a backlog ignores the interval for a while.
+        let latency = latency.max(self.block_interval);
         if latency >= self.peak_latency {
             self.peak_latency = latency.min(self.max_timeout);
         } else if self.next_decay_time.is_none_or(|time| time <= now) {
             self.next_decay_time = Some(now + DECAY_INTERVAL);
             self.peak_latency -= (self.peak_latency - latency) / 16;
         }
+        let (mean, lowest) = self.mean_latency.unwrap_or((latency, latency));
+        let mean = (7 * mean + latency.min(2 * mean + HEDGE_SLACK)) / 8;
+        let is_slowdown = latency > 2 * lowest + SLACK;
+        self.mean_latency = Some((mean, mean.min(if is_slowdown { lowest * 17 / 16 } else { lowest })));
+        is_slowdown
     }
 }
