@@ -42,7 +42,7 @@ On 35 machines in one site without a fault, hedging gains nothing that three run
 
 | Rule | Result | Now |
 | --- | --- | --- |
-| A threshold that falls with quick receipts and rises only with late ones, and a change of origin at each hedge: "Hedge a late receipt to one other sequencer" (HASH) | It settles where 3.5% are late however calm the cluster is. The simulated median fell by up to 1.3 ms, which suggests that clients gathered at the leader. One liar delayed a payment by 1.39 s. | The mean sets the threshold. Only an origin is judged, and only by another's receipt. |
+| A threshold that falls with quick receipts and rises only with late ones, and a change of origin at each hedge: "Hedge a late receipt to one other sequencer" (`b0bd4c4a`) | It settles where 3.5% are late however calm the cluster is. The simulated median fell by up to 1.3 ms, which suggests that clients gathered at the leader. One liar delayed a payment by 1.39 s. | The mean sets the threshold. Only an origin is judged, and only by another's receipt. |
 | Envelopes of a backlog are hedged | A simulated overload sent 12% again, against a limit of 5%. | They are not. |
 | The latency of a won hedge is not recorded | The peak latency then omits the tail, so the retry timeout falls. With this rule, the next and the one above, p99 on 35 calm machines was 103 and 81, against 66 and 73 without hedging. | It is recorded. |
 | 90 timely answers undo a failure, so that failures stay below 1% | Across simulated sites, a liar that made origins late once a cycle drove the clients to other sites: the median was over 100 in four of six seeds, against 74 to 88. | 21 do, and the median is 73 to 75. |
