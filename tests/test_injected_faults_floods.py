@@ -29,7 +29,7 @@ def cluster(tmp_path, monkeypatch, purge_delay_ms):
     if purge_delay_ms is not None:
         monkeypatch.setenv("MIMALLOC_PURGE_DELAY", str(purge_delay_ms))
     with FaultyCluster(tmp_path) as cluster:
-        yield cluster.start_cluster("--observers=1")
+        yield cluster.start_rotating_cluster("--observers=1")
 
 
 def list_throttled_peers(cluster, name):

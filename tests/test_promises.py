@@ -14,6 +14,8 @@ from harness.record import Record, read_events
 from harness.recorder import BURST_TRANSFER_COUNT
 from harness.workload import generate_id
 
+RELAY_TUNING = {"dissemination.method": "stripes", "dissemination.max_direct_egress_bytes": 0}
+
 
 @pytest.mark.parametrize(
     ("scenario", "duration", "expected_fault"),
@@ -35,9 +37,10 @@ def test_promises_hold(tmp_path, scenario, duration, expected_fault):
 @pytest.mark.parametrize(
     ("scenario", "duration", "expected_fault"), [("worst-case", 16, "SIGSTOP"), ("partitions", 15, "partition")]
 )
-def test_promises_hold_with_relayed_blocks_and_certificates(tmp_path, scenario, duration, expected_fault):
-    tuning = {"dissemination.method": "stripes", "dissemination.max_direct_egress_bytes": 0}
-    check_scenario(tmp_path, scenario, duration, expected_fault, **tuning)
+@pytest.mark.parametrize("tuning", [{}, RELAY_TUNING], ids=["direct", "relayed"])
+def test_promises_hold_while_terms_rotate_during_faults(tmp_path, tuning, scenario, duration, expected_fault):
+    """These scenarios restart no verifier during their faults, so default terms would be long."""
+    check_scenario(tmp_path, scenario, duration, expected_fault, term="2s", **tuning)
 
 
 @pytest.mark.parametrize("has_small_blocks", [False, True], ids=["default_blocks", "small_blocks"])

@@ -13,7 +13,7 @@ use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
 use attestlog_types::{BlockBody, FinalityProof, Membership, Phase};
 
-use crate::cluster::{Cluster, MS, SECOND};
+use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 
 /// Returns a cluster in which verifier 0 is down and `block_count` blocks behind.
 fn start_with_lagging_verifier(config: CoreConfig, block_count: u64) -> Cluster {
@@ -27,7 +27,7 @@ fn start_with_lagging_verifier(config: CoreConfig, block_count: u64) -> Cluster 
 
 #[test]
 fn replay_uses_many_peers_and_tolerates_sparse_certificates_and_a_silent_peer() {
-    let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 1_000);
+    let mut cluster = start_with_lagging_verifier(create_rotating_config(), 1_000);
     for peer in 1..6 {
         let log = &mut cluster.get_process(peer).log.0;
         log.range_mut(..900).filter(|(height, _)| *height % 300 != 0).for_each(|(_, entry)| entry.1 = None);
@@ -51,7 +51,7 @@ fn replay_uses_many_peers_and_tolerates_sparse_certificates_and_a_silent_peer() 
 #[test]
 fn state_sync_replaces_an_expensive_replay() {
     let threshold = StateSyncThreshold { cost_per_block: 1, fixed_cost: 201 };
-    let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
+    let config = CoreConfig { state_sync_threshold: Some(threshold), ..create_rotating_config() };
     let mut cluster = start_with_lagging_verifier(config, 400);
     cluster.execution_us_per_entry = MS;
     cluster.start_node(0);
@@ -67,7 +67,7 @@ fn state_sync_replaces_an_expensive_replay() {
 fn state_sync_starts_before_the_replay_when_the_log_is_stalled() {
     // The backlog exceeds the replay window of 4,096 blocks, and only its entries exceed the threshold.
     let threshold = StateSyncThreshold { cost_per_block: 0, fixed_cost: 4_500 };
-    let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
+    let config = CoreConfig { state_sync_threshold: Some(threshold), ..create_rotating_config() };
     let mut cluster = start_with_lagging_verifier(config, 5_000);
     assert!(cluster.final_headers.last().unwrap().get_end_position() > 4_600);
     cluster.kill_node(1);
@@ -86,7 +86,7 @@ fn state_sync_starts_before_the_replay_when_the_log_is_stalled() {
 #[test]
 fn backlog_of_a_state_sync_does_not_start_another() {
     let threshold = StateSyncThreshold { cost_per_block: 1, fixed_cost: 20 };
-    let config = CoreConfig { state_sync_threshold: Some(threshold), ..CoreConfig::default() };
+    let config = CoreConfig { state_sync_threshold: Some(threshold), ..create_rotating_config() };
     let mut cluster = start_with_lagging_verifier(config, 100);
     cluster.start_node(0);
     cluster.wait_until_healthy(2 * SECOND);
@@ -96,7 +96,7 @@ fn backlog_of_a_state_sync_does_not_start_another() {
 #[test]
 fn state_sync_starts_only_when_every_peer_has_pruned() {
     for (pruning_peers, expected_syncs) in [(1..5, &[][..]), (1..6, &[StateSyncReason::Behind])] {
-        let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+        let mut cluster = start_with_lagging_verifier(create_rotating_config(), 100);
         pruning_peers.for_each(|peer| cluster.get_process(peer).log.0.retain(|height, _| *height > 50));
         cluster.start_node(0);
         cluster.wait_until_healthy(SECOND);
@@ -106,7 +106,7 @@ fn state_sync_starts_only_when_every_peer_has_pruned() {
 
 #[test]
 fn uncertified_blocks_and_false_heights_are_ignored() {
-    let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+    let mut cluster = start_with_lagging_verifier(create_rotating_config(), 100);
     cluster.start_node(0);
     let parent = cluster.final_headers[cluster.get_status(0).final_height as usize];
     let block = Arc::new(build_unexecuted_block(&parent, parent.timestamp_us + 1, &[]));
@@ -141,7 +141,7 @@ fn verifier_follows_the_log_when_sequencers_withhold_every_block() {
 #[test]
 fn retired_keys_cannot_finalize_a_block_below_a_known_boundary() {
     for has_separate_certificate in [false, true] {
-        let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+        let mut cluster = start_with_lagging_verifier(create_rotating_config(), 100);
         (1..6).for_each(|peer| cluster.kill_node(peer));
         cluster.load_interval_us = None;
         cluster.start_node(0);
@@ -176,7 +176,7 @@ fn retired_keys_cannot_finalize_a_block_below_a_known_boundary() {
 #[cfg(feature = "fault-injection")]
 #[test]
 fn verifier_without_finality_certificates_retains_a_bounded_number_of_blocks() {
-    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 1), CoreConfig::default(), 0);
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 1), create_rotating_config(), 0);
     cluster.filter = Box::new(|from, to, message| match message {
         Message::Proposal { .. } => true,
         Message::Certificate(lock) if lock.vote.phase == Phase::Attest => true,
@@ -202,7 +202,8 @@ fn verifier_without_finality_certificates_retains_a_bounded_number_of_blocks() {
 fn sequencer_and_verifier_with_locks_far_above_their_finality_certificates_resume_the_log() {
     for restarted_nodes in [&[][..], &[2, 3], &[0, 5], &[0, 2, 3, 5]] {
         for height_count in [40, 64, 65, 90, 200] {
-            let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 2, 0), CoreConfig::default(), 0);
+            let mut cluster =
+                Cluster::start_with(TestCluster::new(&[1; 4], 2, 0), create_rotating_config(), 0);
             cluster.load_interval_us = Some(4 * MS);
             cluster.filter = Box::new(|from, to, message| match message {
                 Message::Proposal { .. } => from != 5,
@@ -262,7 +263,7 @@ fn refusals_of_a_hedged_request_cause_a_bounded_number_of_requests() {
 #[test]
 #[should_panic(expected = "the lost replies hold the replay")]
 fn needed_verifier_replays_soon_after_a_cut_between_the_verifiers_has_lost_announced_replies() {
-    let mut cluster = start_with_lagging_verifier(CoreConfig::default(), 100);
+    let mut cluster = start_with_lagging_verifier(create_rotating_config(), 100);
     cluster.kill_node(3);
     cluster.run_for(100 * MS);
     cluster.filter =

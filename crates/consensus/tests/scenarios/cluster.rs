@@ -64,6 +64,12 @@ pub struct Cluster {
     link_free_us: BTreeMap<(NodeIndex, NodeIndex), u64>,
 }
 
+/// Every term lasts 2 s, so that a scenario has handovers and each sequencer gets turns. `yielding.rs` has long terms.
+pub fn create_rotating_config() -> CoreConfig {
+    let defaults = CoreConfig::default();
+    CoreConfig { long_term_us: defaults.term_us, ..defaults }
+}
+
 impl Cluster {
     /// No node is running yet.
     pub fn new(keys: TestCluster, config: CoreConfig, seed: u64) -> Self {
@@ -97,12 +103,12 @@ impl Cluster {
 
     /// Returns a running cluster with equal stakes and 4 sequencers, in which every verifier votes.
     pub fn start_default(verifier_count: usize) -> Self {
-        Self::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), CoreConfig::default(), 0)
+        Self::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), create_rotating_config(), 0)
     }
 
     /// Like `start_default`, but only the leader assembles locks, so that it can hide one.
     pub fn start_without_mesh(verifier_count: usize) -> Self {
-        let config = CoreConfig { max_mesh_verifiers: 0, ..CoreConfig::default() };
+        let config = CoreConfig { max_mesh_verifiers: 0, ..create_rotating_config() };
         Self::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), config, 0)
     }
 

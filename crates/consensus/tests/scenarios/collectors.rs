@@ -8,14 +8,14 @@ use attestlog_consensus::{CoreConfig, Message};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{NodeIndex, Phase};
 
-use crate::cluster::{Cluster, MS, SECOND};
+use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 
 const WITH_MESH: usize = 4;
 const WITHOUT_MESH: usize = 3;
 
 /// Site `n` holds verifier `n` and sequencer `4 + n`.
 fn start_sites(delay_us: u64, max_mesh_verifiers: usize) -> Cluster {
-    let config = CoreConfig { max_mesh_verifiers, long_term_us: 2 * SECOND, ..CoreConfig::default() };
+    let config = CoreConfig { max_mesh_verifiers, ..create_rotating_config() };
     let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
     cluster.load_interval_us = Some(50 * MS);
     cluster.run_for(7 * SECOND);

@@ -1,8 +1,5 @@
 //! Sequencers that crash, pause or are cut off.
 
-use attestlog_consensus::CoreConfig;
-use attestlog_types::testing::TestCluster;
-
 use crate::cluster::{Cluster, MS, SECOND};
 
 /// Applies `fault` to the next `count` sequencers, and returns the longest gap in finality afterwards.
@@ -43,8 +40,7 @@ fn paused_or_partitioned_sequencers_cost_three_heartbeat_intervals() {
 
 #[test]
 fn resumed_sequencer_catches_up_and_leads_again() {
-    let config = CoreConfig { long_term_us: 2 * SECOND, ..CoreConfig::default() };
-    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
+    let mut cluster = Cluster::start_default(4);
     let sequencer = cluster.get_sequencer(0);
     cluster.pause_node(sequencer);
     cluster.run_for(3 * SECOND);

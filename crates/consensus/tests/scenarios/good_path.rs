@@ -7,7 +7,7 @@ use attestlog_consensus::{CoreConfig, Input, Message};
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{GenesisNode, Phase, Role, Vote};
 
-use crate::cluster::{Cluster, MS, SECOND};
+use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 
 #[test]
 fn rotation_loses_no_transfer_and_adds_little_latency() {
@@ -77,7 +77,7 @@ fn idle_cluster_cuts_a_block_every_200_ms() {
 #[test]
 fn fixed_cadence_holds_across_handovers() {
     let keys = TestCluster::with_changes(&[1; 4], 4, 1, |genesis| genesis.block_interval_ms = Some(200));
-    let mut cluster = Cluster::start_with(keys, CoreConfig::default(), 0);
+    let mut cluster = Cluster::start_with(keys, create_rotating_config(), 0);
     let (height, view) = (cluster.get_height() as usize, cluster.get_view());
     cluster.run_for(10 * SECOND);
     assert!(cluster.get_view() >= view + 4);
@@ -100,7 +100,7 @@ fn small_and_uneven_clusters_with_an_observer_make_progress() {
                 public_key,
             });
         });
-        let mut cluster = Cluster::start_with(keys, CoreConfig::default(), 0);
+        let mut cluster = Cluster::start_with(keys, create_rotating_config(), 0);
         let start_us = cluster.now_us;
         cluster.run_for(5 * SECOND);
         cluster.wait_until_healthy(100 * MS);
@@ -151,7 +151,7 @@ fn end_of_term_carries_the_last_lock_and_its_sequencer_still_finalizes_it() {
 fn overload_slows_the_log_instead_of_failing_views() {
     // A full block takes 100, 300 or 600 ms to execute, and the offered load is at least the capacity.
     for entry_ms in [1, 3, 6] {
-        let config = CoreConfig { max_block_operations: 100, ..CoreConfig::default() };
+        let config = CoreConfig { max_block_operations: 100, ..create_rotating_config() };
         let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
         cluster.run_for(300 * MS);
         (cluster.execution_us_per_entry, cluster.load_interval_us) = (entry_ms * MS, Some(MS));

@@ -7,8 +7,7 @@ use std::sync::Arc;
 
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
-    CoreConfig, HandoverCertificate, Input, Message, Proposal, Timeout, TimeoutSet, TimeoutSignature,
-    TipReport,
+    HandoverCertificate, Input, Message, Proposal, Timeout, TimeoutSet, TimeoutSignature, TipReport,
 };
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{
@@ -16,7 +15,7 @@ use attestlog_types::{
     TransferId, Vote,
 };
 
-use crate::cluster::{Cluster, MS, SECOND};
+use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 
 fn send_message(
     cluster: &mut Cluster,
@@ -133,7 +132,7 @@ fn standby_that_is_shown_a_distant_certificate_catches_up_instead_of_declining()
 fn false_claim_of_pruning_starts_no_state_sync() {
     for (verifier_count, seed) in [(4, 0), (4, 1), (4, 2), (31, 0)] {
         let keys = TestCluster::new(&vec![1; verifier_count], 4, 1);
-        let mut cluster = Cluster::start_with(keys, CoreConfig::default(), seed);
+        let mut cluster = Cluster::start_with(keys, create_rotating_config(), seed);
         cluster.max_delay_us = 1_900;
         cluster.run_for((310 + 10 * seed) * MS);
         let (liar, sequencers) = (cluster.get_sequencer(0), cluster.committee.get_sequencers());

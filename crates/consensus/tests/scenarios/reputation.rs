@@ -8,13 +8,13 @@ use attestlog_consensus::{Complaint, ComplaintReason, CoreConfig, Input, Message
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{NodeIndex, Operation, TransferId};
 
-use crate::cluster::{Cluster, MS, SECOND};
+use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 
 const PENALTY_US: u64 = 10 * SECOND;
 
-/// Returns a cluster in which every sequencer has had a term, and every term lasts 2 s. `yielding.rs` has long terms.
+/// Returns a cluster in which every sequencer has had a term.
 pub fn start_warm_cluster(verifier_count: usize) -> Cluster {
-    let config = CoreConfig { penalty_us: PENALTY_US, long_term_us: 2 * SECOND, ..CoreConfig::default() };
+    let config = CoreConfig { penalty_us: PENALTY_US, ..create_rotating_config() };
     let mut cluster = Cluster::start_with(TestCluster::new(&vec![1; verifier_count], 4, 1), config, 0);
     cluster.load_interval_us = Some(50 * MS);
     cluster.run_for(7 * SECOND);
@@ -110,7 +110,7 @@ fn four_sites_cause_no_complaint() {
 fn overload_and_its_end_cause_no_complaint() {
     // A full block takes 20, 100 or 300 ms to execute.
     for entry_us in [200, MS, 3 * MS] {
-        let config = CoreConfig { max_block_operations: 100, ..CoreConfig::default() };
+        let config = CoreConfig { max_block_operations: 100, ..create_rotating_config() };
         let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 1), config, 0);
         cluster.run_for(7 * SECOND);
         let complainers = record_complainers(&mut cluster);

@@ -1,11 +1,11 @@
 //! Restarts with current, old and empty disks.
 
-use attestlog_consensus::{CoreConfig, Input, Message, Report, StallReason, create_recovery_records};
+use attestlog_consensus::{Input, Message, Report, StallReason, create_recovery_records};
 use attestlog_types::record::DiskCondition;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{Certificate, GenesisNode, NodeIndex, Phase, Role, Vote};
 
-use crate::cluster::{Cluster, MS, SECOND};
+use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 use crate::node::Disk;
 
 pub fn wipe_node(cluster: &mut Cluster, node: NodeIndex) {
@@ -17,7 +17,7 @@ pub fn wipe_node(cluster: &mut Cluster, node: NodeIndex) {
 #[test]
 fn nodes_may_start_seconds_apart_in_either_order() {
     for order in [[0, 1, 2, 3, 4, 5, 6, 7], [7, 6, 5, 4, 3, 2, 1, 0]] {
-        let mut cluster = Cluster::new(TestCluster::new(&[1; 4], 4, 1), CoreConfig::default(), 0);
+        let mut cluster = Cluster::new(TestCluster::new(&[1; 4], 4, 1), create_rotating_config(), 0);
         for node in order {
             cluster.run_for(2 * SECOND);
             cluster.start_node(node);
@@ -54,7 +54,7 @@ fn rolling_restart_of_verifiers_does_not_stall_the_log() {
 
 #[test]
 fn restarted_sequencer_never_equivocates() {
-    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 1, 1), CoreConfig::default(), 0);
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 1, 1), create_rotating_config(), 0);
     for round in 0..30 {
         cluster.run_for(round * 900);
         let view = cluster.get_view();
@@ -89,7 +89,8 @@ fn wiped_verifier_rejoins_and_its_vote_can_be_essential() {
 
 #[test]
 fn own_signature_in_a_certificate_exposes_an_old_disk() {
-    let mut cluster = Cluster::start_with(TestCluster::new(&[3, 2, 2, 2, 2], 4, 1), CoreConfig::default(), 0);
+    let mut cluster =
+        Cluster::start_with(TestCluster::new(&[3, 2, 2, 2, 2], 4, 1), create_rotating_config(), 0);
     let old_disk = cluster.get_node(0).disk.clone();
     // Without verifier 1, every quorum includes verifier 0.
     cluster.pause_node(1);
@@ -161,7 +162,7 @@ fn restore_all_but_observer(lost_us: u64) -> (Cluster, u64) {
             public_key,
         });
     });
-    let mut cluster = Cluster::start_with(keys, CoreConfig::default(), 0);
+    let mut cluster = Cluster::start_with(keys, create_rotating_config(), 0);
     cluster.run_for(SECOND);
     let mut backup = cluster.get_node(OBSERVER).disk.clone();
     backup.condition = DiskCondition::Restored;

@@ -96,10 +96,13 @@ fn hiccups_of_every_node_cost_no_sequencer_its_turns() {
 
 #[test]
 fn killed_or_paused_leader_leaves_a_short_gap() {
-    let setup = Setup { payment_interval_us: 10 * MILLISECOND, ..create_setup(1) };
-    for (fault, max_gap_ms) in [(SequencerFault::Kill, 111), (SequencerFault::Pause, 250)] {
-        let outcome = run_sequencer_fault(setup.clone(), fault, 11 * SECOND).unwrap();
-        assert!(outcome.gap_us <= max_gap_ms * MILLISECOND, "{fault:?}: {outcome:?}");
+    // Only short terms reach that leader's next turn.
+    for setup in [create_setup(1), create_rotating_setup(1)] {
+        let setup = Setup { payment_interval_us: 10 * MILLISECOND, ..setup };
+        for (fault, max_gap_ms) in [(SequencerFault::Kill, 111), (SequencerFault::Pause, 250)] {
+            let outcome = run_sequencer_fault(setup.clone(), fault, 11 * SECOND).unwrap();
+            assert!(outcome.gap_us <= max_gap_ms * MILLISECOND, "{fault:?}: {outcome:?}");
+        }
     }
 }
 

@@ -145,14 +145,23 @@ fn needed_verifier_on_a_slow_link_completes_a_state_sync() {
     check_slow_catch_up(Some(StateSyncThreshold { cost_per_block: 1, fixed_cost: 10_000 }), 45 * SECOND);
 }
 
+/// Returns `setup`, and a copy whose terms all last 2 s. Each handover also waits for a sync.
+fn vary_terms(setup: Setup) -> [Setup; 2] {
+    let mut rotating_setup = setup.clone();
+    rotating_setup.core.long_term_us = setup.core.term_us;
+    [setup, rotating_setup]
+}
+
 #[test]
 fn rate_is_kept_when_the_disks_slow_down_after_the_start() {
-    let mut simulation = Simulation::new(create_overload_setup(0, CostModel::new(50, 50), 200));
-    simulation.run_for(10 * SECOND).unwrap();
-    simulation.set_max_sync_delay(110 * MILLISECOND);
-    simulation.run_for(20 * SECOND).unwrap();
-    let (index, end_us) = (simulation.get_payments().len(), simulation.get_now_us() + 10 * SECOND);
-    simulation.check_payment_delays(index, end_us, RESUME_TIMEOUT_US).unwrap();
+    for setup in vary_terms(create_overload_setup(0, CostModel::new(50, 50), 200)) {
+        let mut simulation = Simulation::new(setup);
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.set_max_sync_delay(110 * MILLISECOND);
+        simulation.run_for(20 * SECOND).unwrap();
+        let (index, end_us) = (simulation.get_payments().len(), simulation.get_now_us() + 10 * SECOND);
+        simulation.check_payment_delays(index, end_us, RESUME_TIMEOUT_US).unwrap();
+    }
 }
 
 #[test]
@@ -169,11 +178,13 @@ fn log_advances_although_every_sync_outlasts_the_longest_progress_timeout() {
 
 /// Requires a receipt within 12 syncs for each of 5 payments, while the `slow_verifiers` need `sync_us` for a sync.
 fn check_slow_syncs(slow_verifiers: &[NodeIndex], crashed_nodes: &[NodeIndex], sync_us: u64) {
-    let mut simulation = crate::start_cluster(Setup::new(1, &[30, 25, 25, 20], 4));
-    crashed_nodes.iter().for_each(|node| simulation.crash_node(*node, CrashMode::DropUnsynced));
-    slow_verifiers.iter().for_each(|node| simulation.delay_syncs(*node, sync_us));
-    for _ in 0..5 {
-        simulation.wait_for_new_receipt(12 * sync_us).unwrap();
+    for setup in vary_terms(Setup::new(1, &[30, 25, 25, 20], 4)) {
+        let mut simulation = crate::start_cluster(setup);
+        crashed_nodes.iter().for_each(|node| simulation.crash_node(*node, CrashMode::DropUnsynced));
+        slow_verifiers.iter().for_each(|node| simulation.delay_syncs(*node, sync_us));
+        for _ in 0..5 {
+            simulation.wait_for_new_receipt(12 * sync_us).unwrap();
+        }
     }
 }
 
@@ -206,7 +217,9 @@ fn require_receipts(setup: Setup, sync_delays_us: &[(NodeIndex, u64)]) {
 #[test]
 fn payments_commit_while_one_disk_hangs_and_that_of_a_needed_verifier_is_slow() {
     for sync_us in [SECOND, 1_500 * MILLISECOND, 2 * SECOND] {
-        require_receipts(Setup::new(1, &[3, 3, 2, 2], 2), &[(0, 3600 * SECOND), (3, sync_us)]);
+        for setup in vary_terms(Setup::new(1, &[3, 3, 2, 2], 2)) {
+            require_receipts(setup, &[(0, 3600 * SECOND), (3, sync_us)]);
+        }
     }
 }
 
