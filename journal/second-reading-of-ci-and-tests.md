@@ -7,7 +7,7 @@ router's. Tests that are only new were not reviewed, except those that replace o
 ## Tests that long terms had weakened
 
 Terms become long about 9 s after the start with four sequencers, and sooner with fewer. A temporary probe in `is_term_over` at 4e35a187 named the tests in
-which a term outlasted 2 s: 18 consensus scenarios outside `yielding.rs`, and at least 17 of the simulator's. That run omitted the random seeds,
+which a term outlasted 2 s: 18 consensus scenarios outside `yielding.rs`, and at least 16 earlier tests of the simulator. That run omitted the random seeds,
 `attacks`, `outages`, `known_delays` and some overloads, and was stopped before its end.
 
 | Test | What it had lost | Now |
