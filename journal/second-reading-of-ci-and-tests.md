@@ -39,6 +39,9 @@ The new default is also tested less than the short terms. With any Byzantine nod
 lying sequencers on real processes set `term`. So no such test has a lying verifier or standby during an honest leader's long term. Liars also run the
 honest rule for yielding, so one that stalls gives up its turn.
 
+One run at bca42f23 gave only the liars short terms. The 200 quick seeds passed, and 41 of the 42 tests in `attacks`, `availability`, `outages` and of three
+lying sequencers. The other expects the censors to delay a payment once reports are disabled, and they no longer did. So the simulator's rule is needed.
+
 ## CI
 
 Nothing was lost, and nothing is retried.
