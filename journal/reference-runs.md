@@ -235,3 +235,8 @@ The series was stopped when the load hosts turned out to be slow.
 | 4e35a187 |  | 36 | 72 | 95 | 113 | 14 / 77 | 0 | 4 | 0.75% | 0.01 0.14 0.65 0.72; 2.79 |
 | released |  | 40 | 162 | 377 | 476 | 16 / 355 | 695 | 10 | 0.96% | 0.01 0.07 0.36 0.05; 3.32 |
 | 4e35a187 |  | 34 | 68 | 92 | 115 | 13 / 50 | 261 | 5 | 0.70% | 0.02 0.98 0.42 0.20; 1.84 |
+
+## The final table
+
+Questions, which one machine cannot answer: does the whole change meet the required figures at full size, and what do `Commit` votes to every sequencer cost with 301 verifiers?
+[latency-at-full-size.md](latency-at-full-size.md) has the answers.
