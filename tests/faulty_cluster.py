@@ -38,6 +38,7 @@ class FaultyCluster(LocalCluster):
     def __init__(self, working_directory):
         super().__init__(working_directory, get_binary_path("ATTESTLOG_FAULT_BIN"))
         self.outcomes = []
+        self.common_faults = {}
 
     def start_cluster(self, *options, stakes=STAKES):
         rows = [f"{account},XTS,1000000000,wallet" for account in range(1, WALLET_COUNT + 1)]
@@ -46,8 +47,10 @@ class FaultyCluster(LocalCluster):
         return self.start_nodes(f"--stakes={','.join(map(str, stakes))}", "--accounts-file=accounts.csv", *options)
 
     def start_rotating_cluster(self, *options, stakes=STAKES):
-        """Every term lasts 2 s, so that a faulty sequencer soon gets a turn."""
+        """Every term lasts 2 s and nobody yields, so that each sequencer soon gets a turn, also on a busy machine."""
         self.start_cluster(*options, stakes=stakes).apply_tuning(term="2s")
+        self.common_faults = {"hides_stalls": True}
+        self.set_faults(self.list_names("sequencer"))
         return self
 
     def list_running_nodes(self):
@@ -55,7 +58,7 @@ class FaultyCluster(LocalCluster):
 
     def set_faults(self, names, **settings):
         """Replaces the faults of the nodes `names`, and returns when each has loaded them or has exited."""
-        text = json.dumps(settings)
+        text = json.dumps(self.common_faults | settings)
         for name in names:
             self.get_node_path(name, "faults.new").write_text(text)
             self.get_node_path(name, "faults.new").replace(self.get_node_path(name, "faults.json"))

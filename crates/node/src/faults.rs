@@ -51,6 +51,7 @@ struct FaultSettings {
     censored_signer: Option<SignerIndex>,
     client_lie: Option<clients::ClientLie>,
     flood: Option<flood::Flood>,
+    hides_stalls: bool,
     /// Acts as the binary of the next protocol version. It must be set before the start.
     next_protocol_version: bool,
     relay: Option<relay::RelayFault>,

@@ -47,6 +47,7 @@ pub fn alter_actions(replica: &Replica, core: &mut Core, actions: &mut Vec<Actio
     static HONEST_CONFIG: OnceLock<CoreConfig> = OnceLock::new();
     let (settings, config) = (get_settings(), core.get_config_mut());
     *config = HONEST_CONFIG.get_or_init(|| config.clone()).clone();
+    config.faults.hides_stalls = settings.hides_stalls;
     if let Some(fault) = settings.sequencer {
         fault.alter_config(config);
         fault.alter_actions(replica, core.get_status().view, actions);
