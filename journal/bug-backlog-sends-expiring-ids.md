@@ -20,3 +20,6 @@ Receipts in 30 s of the simulator, with blocks of 64 operations, syncs of up to 
 
 **Tests.** `expired_envelopes_take_no_space_in_a_block`, `submitters_keep_getting_receipts_while_their_backlog_outlasts_the_id_window`, and the cases `stress/k46_every_id_of_a_submitter_expires` and
 `record/one_expired_retry_drops_later_payments`.
+
+**The margin before an id expires.** The client sent operations with 1 s of their id window left, and most then expired in transit. With hedging, 6 of 18 seeds fell below the test's 3,000 receipts
+(mean 3,800, against 4,500 in 0.3.0). A fixed margin of 2 s for the id window gives a mean of 6,400 and at least 3,717.

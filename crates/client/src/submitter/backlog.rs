@@ -11,6 +11,8 @@ use super::submission::{Content, Part, push_part};
 
 /// Exceeds the time from sending to the receipt in an overload.
 const MIN_REMAINING_TIME: Duration = Duration::from_secs(1);
+/// Also covers slow disks. An operation that misses its timeout still commits, but one whose id expires wastes its credit.
+const MIN_REMAINING_ID_TIME: Duration = Duration::from_secs(2);
 
 struct WaitingPart {
     part: Part,
@@ -18,6 +20,7 @@ struct WaitingPart {
     arrival_time: Instant,
     /// The timeout or the end of the id window, whichever is earlier.
     deadline: Instant,
+    min_remaining_time: Duration,
     /// See `Demand::pin`.
     pin: Option<(usize, Instant)>,
 }
@@ -25,7 +28,7 @@ struct WaitingPart {
 impl WaitingPart {
     /// Whether its receipt would probably miss `deadline` if it were sent at `now`.
     fn is_stale(&self, now: Instant) -> bool {
-        self.deadline - now <= MIN_REMAINING_TIME.min(now - self.arrival_time)
+        self.deadline - now <= self.min_remaining_time.min(now - self.arrival_time)
     }
 
     /// Returns how many operations leave together next. Only a part that exceeds an envelope is split, so that a
@@ -83,7 +86,15 @@ impl Backlog {
         self.operation_count + ENVELOPE_WEIGHT * self.operation_count.div_ceil(self.max_operations)
     }
 
-    pub fn push_part(&mut self, part: Part, content: &Content, now: Instant, deadline: Instant) {
+    pub fn push_part(
+        &mut self,
+        part: Part,
+        content: &Content,
+        now: Instant,
+        timeout: Instant,
+        id_expiry: Instant,
+    ) {
+        let deadline = timeout.min(id_expiry);
         self.operation_count += part.range.len();
         let queue = self.queues.entry(content.get_origin(part.range.start)).or_default();
         match queue.back_mut() {
@@ -95,6 +106,11 @@ impl Backlog {
                 content: content.clone(),
                 arrival_time: now,
                 deadline,
+                min_remaining_time: if id_expiry < timeout {
+                    MIN_REMAINING_ID_TIME
+                } else {
+                    MIN_REMAINING_TIME
+                },
                 pin: None,
             }),
         }
@@ -212,7 +228,13 @@ mod tests {
         let (mut backlog, now, mut shares) = (Backlog::new(MAX_OPERATIONS), Instant::now(), BTreeMap::new());
         for (submission_id, content) in (0..).zip(contents) {
             let part = Part { submission_id, range: 0..content.get_operations().len(), lookup_count: 0 };
-            backlog.push_part(part, content, now, now + Duration::from_secs(10));
+            backlog.push_part(
+                part,
+                content,
+                now,
+                now + Duration::from_secs(10),
+                now + Duration::from_secs(60),
+            );
         }
         for _ in 0..batch_count {
             let (batch, parts) = backlog.take_batch(0, backlog.find_demand().unwrap().max_weight, now);
