@@ -35,7 +35,7 @@ fn three_liars_keep_the_bound_with_a_progress_timeout_of_2_s() {
 #[should_panic(expected = "achieved")]
 fn three_liars_with_a_flooding_client_keep_the_bound_above_the_promised_load() {
     let attack = create_attack(3, crate::attacks::FLOOD_STRATEGY);
-    for seed in 1..=8 {
+    for seed in 1..=64 {
         let attack = Attack { seed, is_busy: true, has_sites: true, duration_us: 14 * SECOND, ..attack };
         require_max_delay(attack, RESUME_TIMEOUT_US);
     }

@@ -123,11 +123,15 @@ fn overload_of_nodes_that_receive_slowly_keeps_the_rate() {
 /// The nodes need over 1 s for the largest window.
 #[test]
 fn pause_during_an_overload_of_slow_nodes_keeps_the_rate() {
-    for seed in 0..2 {
-        let [steady_rate, rate] = [false, true].map(|pauses| measure_rate(seed, 5, pauses));
-        // The pause itself takes 5% of the time.
-        assert!(rate >= 700 && rate * 100 >= steady_rate * 85, "seed {seed}: {rate} after {steady_rate}");
-    }
+    // A rate varies by 6% between seeds, so the ratio of two single runs would fail for one seed in five.
+    let [steady_rates, rates] =
+        [false, true].map(|pauses| Vec::from_iter((0..8).map(|seed| measure_rate(seed, 5, pauses))));
+    let [steady_sum, sum] = [&steady_rates, &rates].map(|rates| rates.iter().sum::<u64>());
+    // The pause itself takes 5% of the time.
+    assert!(
+        rates.iter().all(|rate| *rate >= 700) && sum * 100 >= steady_sum * 85,
+        "{rates:?} after {steady_rates:?}"
+    );
     // A cluster that keeps opening that window falls below 300.
     let rate = measure_rate(0, 7, true);
     assert!(rate >= 330, "{rate}");
