@@ -1,6 +1,6 @@
 # Second reading of the CI and the tests of 0.4.0
 
-**Scope.** The changes from 602a616d to a1d86a7b in `.ci`, the test scripts and the runner, and the removed or changed lines of the Python tests, the
+**Scope.** The changes from 602a616d to 1c6eeb08 in `.ci`, the test scripts and the runner, and the removed or changed lines of the Python tests, the
 integration tests, the mocks and the simulator's setups. Of the unit tests inside source files: those that were removed or lost an assertion, and the
 router's. Tests that are only new were not reviewed, except those that replace others.
 
@@ -27,6 +27,8 @@ All of them pass with short terms and their earlier limits, so the long terms ha
 | --- | --- | --- |
 | `failover::resumed_sequencer_catches_up_and_leads_again` | It allows 4 + 7 s, and allowed 9 s. It fails the earlier limit. | A sequencer yields for its own pause. With default terms, a turn that it declines returns only after a cycle of long terms. |
 | `overload::load_below_the_capacity_is_carried`, `test_intake.py` | 4% of the transfers may be sent twice, and none could | Hedging. The first now also forbids a third send. |
+| `overload::pause_during_an_overload_of_slow_nodes_keeps_the_rate` | The 85% apply to the sum of eight seeds, and applied to each of two. The floor of 700 now applies to all eight. | The test was wrong. By its author's figures, 0.3.0 misses 85% in two of ten seeds and this release in one, and the sums are 90% and 91%. One bad seed no longer fails it. |
+| `known_delays::three_liars_with_a_flooding_client_...` | This expected failure searches 64 seeds instead of 8 | The known issue has become rarer |
 | Router: `one_stall_raises_the_timeout_fourfold` | 45 and 190 ms, were 35 and 150 | The retry timeout changed with hedging |
 | `stress/slow_syncs_prolong_views_of_late_sequencers` | If the healthy sequencer has a long term, the three hanging ones get no turn | It needs `tuning.term = "2s"`, and 7 idle cores to check that |
 | Other stress cases, Python tests whose cluster outlives its first cycle, and some simulator tests in `catch_up`, `divergence`, `epochs`, `overload` and `restart` | Fewer incidental handovers | They run the defaults |
@@ -36,8 +38,8 @@ All of them pass with short terms and their earlier limits, so the long terms ha
 | A new package against running nodes of 0.2.0; the refusal of the 0.1.0 package | Gone | The product no longer does either |
 
 The new default is also tested less than the short terms. With any Byzantine node, the simulator gives every honest sequencer short terms, and the tests of
-lying sequencers on real processes set `term`. So no such test has a lying verifier or standby during an honest leader's long term. Liars also run the
-honest rule for yielding, so one that stalls gives up its turn.
+lying sequencers on real processes set `term`. So no such test has a lying verifier or standby during an honest leader's long term. Those on real
+processes also switch yielding off, which restores the turns of 0.3.0, so only simulated tests combine liars and yielding. A simulated liar that stalls yields like an honest sequencer.
 
 One run at bca42f23 gave only the liars short terms. The 200 quick seeds passed, and 41 of the 42 tests in `attacks`, `availability`, `outages` and of three
 lying sequencers. The other expects the censors to delay a payment once reports are disabled, and they no longer did. So the simulator's rule is needed.
