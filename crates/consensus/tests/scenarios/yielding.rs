@@ -216,7 +216,7 @@ fn stalling_leader_does_not_keep_yielding_to_a_sequencer_whose_clock_is_ahead() 
     require_stalling_leader_keeps_its_view(&mut cluster);
 }
 
-/// A skip certificate counts for a whole cycle of views, so one skip fires the alert `SequencerSkipped`.
+/// A skip certificate counts for a whole cycle of views, so the status keeps naming a sequencer that is repaired.
 #[test]
 #[should_panic(expected = "the repaired sequencer is still reported")]
 fn sequencer_that_is_skipped_once_is_reported_for_under_a_minute() {
@@ -231,4 +231,19 @@ fn sequencer_that_is_skipped_once_is_reported_for_under_a_minute() {
     assert_eq!(find_skip_reason(&mut cluster, victim), Some(ComplaintReason::Lossy));
     cluster.run_for(60 * SECOND);
     assert_eq!(find_skip_reason(&mut cluster, victim), None, "the repaired sequencer is still reported");
+}
+
+/// The declined views complete a cycle without finality, so the turn returns to the paused leader.
+#[test]
+#[should_panic(expected = "the failover is late")]
+fn paused_leader_costs_under_two_heartbeat_intervals_while_all_standbys_yield() {
+    let mut cluster = start_long_terms(2 * MS);
+    let standbys = [1, 2, 3].map(|offset| cluster.get_sequencer(offset));
+    stall_nodes(&mut cluster, &standbys, 10);
+    assert_eq!(list_yielding_sequencers(&cluster).len(), 3);
+    let start_us = cluster.now_us;
+    cluster.pause_node(cluster.get_sequencer(0));
+    cluster.run_for(SECOND);
+    let gap_us = cluster.get_longest_gap_us(start_us);
+    assert!(gap_us < 80 * MS, "the failover is late: {gap_us} us");
 }
