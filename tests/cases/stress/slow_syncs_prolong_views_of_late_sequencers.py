@@ -22,7 +22,7 @@ def suspend_executor(cluster, name):
 
 
 def find_faults():
-    with start_cluster("--accounts=1000", stakes=[30, 25, 25, 20]) as cluster:
+    with start_cluster("--accounts=1000", stakes=[30, 25, 25, 20], node_settings='tuning.term = "2s"\n') as cluster:
         cluster.delay_syncs(50 if IS_CONTROL else 220)
         time.sleep(3)
         with send_payments(cluster, 0.2) as payments:
