@@ -27,7 +27,7 @@ pub(super) struct YieldState {
     finality_latency: RecentMinimum<20>,
     /// By verifier, the leader that it last called slow, and when.
     slow_statements: BTreeMap<NodeIndex, (NodeIndex, u64)>,
-    /// By sequencer, when its turn last ended without finality. One that cannot lead is idle, and so has the best score.
+    /// By sequencer, when its turn was last skipped or ended without finality. One that cannot lead is idle, and so has the best score.
     failure_times_us: BTreeMap<NodeIndex, u64>,
 }
 
@@ -146,6 +146,12 @@ impl Core {
     pub(super) fn advance_yielding(&mut self) {
         let Self { context, protocol, yielding, .. } = self;
         let previous = yielding.scores.own;
+        // This precedes the handover by a round, so the verifiers learn in time that the next view is not declined.
+        if protocol.skips.contains(protocol.rules.get_view()) {
+            yielding
+                .failure_times_us
+                .insert(protocol.get_view_sequencer(context), context.clock.get_now_us());
+        }
         yielding.send_probes(context, protocol);
         if let Some(stall_us) = yielding.probe.take_stall_us(context.clock.get_now_us()) {
             #[cfg(feature = "fault-injection")]

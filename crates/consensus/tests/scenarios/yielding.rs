@@ -233,9 +233,7 @@ fn sequencer_that_is_skipped_once_is_reported_for_under_a_minute() {
     assert_eq!(find_skip_reason(&mut cluster, victim), None, "the repaired sequencer is still reported");
 }
 
-/// The declined views complete a cycle without finality, so the turn returns to the paused leader.
 #[test]
-#[should_panic(expected = "the failover is late")]
 fn paused_leader_costs_under_two_heartbeat_intervals_while_all_standbys_yield() {
     let mut cluster = start_long_terms(2 * MS);
     let standbys = [1, 2, 3].map(|offset| cluster.get_sequencer(offset));

@@ -62,7 +62,8 @@ impl RetryTimer {
         }
         let (mean, lowest) = self.mean_latency.unwrap_or((latency, latency));
         let mean = (7 * mean + latency.min(2 * mean + HEDGE_SLACK)) / 8;
-        let is_slowdown = latency > 2 * lowest + SLACK;
+        // A sudden delay may be the whole cluster's, and the next origin may be its cause. A hedge shows which it is.
+        let is_slowdown = latency > 2 * lowest + SLACK && Some(latency) <= self.find_hedge_delay();
         self.mean_latency = Some((mean, mean.min(if is_slowdown { lowest * 17 / 16 } else { lowest })));
         is_slowdown
     }
