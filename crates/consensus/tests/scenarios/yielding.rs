@@ -4,9 +4,9 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use attestlog_consensus::{ComplaintReason, CoreConfig, Input, Message};
-use attestlog_types::NodeIndex;
+use attestlog_consensus::{ComplaintReason, CoreConfig, Input, Message, OverdueEnvelope};
 use attestlog_types::testing::TestCluster;
+use attestlog_types::{NodeIndex, Operation, TransferId};
 
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::reputation::{delay_locks, find_skip_reason};
@@ -244,4 +244,23 @@ fn paused_leader_costs_under_two_heartbeat_intervals_while_all_standbys_yield() 
     cluster.run_for(SECOND);
     let gap_us = cluster.get_longest_gap_us(start_us);
     assert!(gap_us < 80 * MS, "the failover is late: {gap_us} us");
+}
+
+/// An envelope that became final during the pause looks overdue until then.
+#[test]
+fn resumed_successor_does_not_lead_before_it_has_caught_up() {
+    let mut cluster = start_long_terms(2 * MS);
+    let successor = cluster.get_sequencer(1);
+    cluster.execution_us_per_entry = 200;
+    cluster.pause_node(successor);
+    cluster.run_for(4 * SECOND);
+    let transfer = Operation::new_transfer(TransferId::new(0, 5), 1, 2, 5);
+    let envelope = cluster.keys.sign_envelope(vec![transfer]);
+    cluster.get_process(successor).executor.overdue =
+        Some(OverdueEnvelope { envelope, blames_leader: false });
+    let start_us = cluster.now_us;
+    cluster.resume_node(successor);
+    cluster.run_for(2 * SECOND);
+    let gap_us = cluster.get_longest_gap_us(start_us);
+    assert!(gap_us < 100 * MS, "the log waits for the resumed sequencer: {gap_us} us");
 }

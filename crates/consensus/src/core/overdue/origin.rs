@@ -40,6 +40,12 @@ impl OverdueState {
         })));
     }
 
+    /// After a pause of this node, envelopes that have long been final look overdue. A report would end the leader's term, and
+    /// give this node its turn before it has caught up.
+    pub fn postpone_search(&mut self, context: &Context) {
+        self.search_us = context.clock.get_now_us() + context.config.progress_timeout_us;
+    }
+
     pub fn acknowledge_report(&mut self, context: &Context, verifier: NodeIndex) {
         self.pacer.record_acknowledgement(verifier, context.clock.get_now_us());
     }
