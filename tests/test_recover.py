@@ -70,6 +70,8 @@ def test_documented_procedure_keeps_the_payment_that_only_the_observer_holds(clu
 
 
 def test_recover_with_last_view_asks_an_observer_that_is_not_ready(cluster):
+    # The observer's view must exceed that of the backup, or the error names a verifier.
+    cluster.apply_tuning(term="500ms")
     payment, result = lose_payment(cluster)
     cluster.run_command("cluster", "stop", OBSERVER)
     cluster.run_command("cluster", "start", OBSERVER)
