@@ -16,7 +16,7 @@ in series. Most tests wait: a case uses 0.4 cores on average, and another Python
 
 One run of a clone of 6989832d on 32 virtual cores (AMD EPYC). Other builds saturated 16 of them, at load averages of 180 to 310. The clone had
 the compiled third-party crates of an earlier run. The Rust tests' build was taken out of `SCHED_IDLE` after 335 s, because that load starved it.
-**No run with cold builds on an idle machine has been measured.**
+The [cold runs](#cold-runs) followed.
 
 | Phase | Jobs | Start, s | End, s | Sum of the jobs, s | CPU, s | CPU when cold, s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -33,8 +33,19 @@ the compiled third-party crates of an earlier run. The Rust tests' build was tak
 With 28 s for the Python tools it took **14.5 minutes**, and three jobs failed (below). The simulator aborted after 104 of about 180 tests; all of them
 take about 1,800 s of CPU. The last column is from an earlier run under the same load, in which the cold builds ended after 290 s.
 
-A cold run should need about 16,000 s of CPU, so 32 cores need at least 8.3 minutes. The queue needs about as long after the builds. The estimate for an
-idle machine is 11 to 13 minutes.
+### Cold runs
+
+Fresh clones with empty build directories, on the same machine. The first took 16.3 minutes beside other work, and failed two simulator tests that a change of the consensus had broken.
+The second, at d19af7c6, took **13.4 minutes**. One test of `test_recover.py` failed, because it relied on short terms.
+
+| Phase of the second run | Start, s | End, s |
+| --- | --- | --- |
+| Both binaries; client packages | 0; 115 | 115; 179 |
+| Build of the Rust tests | 114 | 250 |
+| Python tests and cases | 183 | 664 |
+| Rust tests | 251 | 667 |
+| Simulator and model check | 250 | 776 |
+| Tests that are sensitive to latency | 664 | 701 |
 
 ## What each change gains
 

@@ -33,10 +33,10 @@ cluster. Sending each `Commit` to every sequencer ended that: the ratio was 1 in
 Pauses of the next leader during 4 s get its view skipped as `lossy`. In a scenario the status then names it for 149 s, against 15 s with terms of 2 s, and it leads again only then.
 The alert's delay was raised to 3 minutes for this. The test `sequencer_that_is_skipped_once_is_reported_for_under_a_minute` is expected to fail.
 
-### The quick failover is lost while all standbys yield (open)
+### The quick failover was lost while all standbys yielded
 
 A paused leader costs 50 ms in a scenario, but 155 ms if every other sequencer yields. Their declined views complete a cycle without finality, so the turn returns to the paused leader.
-By the code, that cycle also clears all penalties. A killed leader costs 5 ms either way. The test `paused_leader_costs_under_two_heartbeat_intervals_while_all_standbys_yield` is expected to fail.
+By the code, that cycle also clears all penalties. A killed leader costs 5 ms either way. Sequencers no longer yield to a leader that was just replaced, and `paused_leader_costs_under_two_heartbeat_intervals_while_all_standbys_yield` passes.
 
 ## Promises
 

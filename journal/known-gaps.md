@@ -72,6 +72,7 @@ Each test is marked as expected to fail.
 | --- | --- |
 | A node that cannot seal its blocks keeps every id in memory, and grows by about 2 MB/s at 90,000 transfers/s. | `crates/catchup/tests/catch_up/lookups.rs` |
 | A package opens a connection for each concurrent `read_head` and read of an unknown account, so about 1,000 use up the usual limit of descriptors. | `connectors/unshared_reads_exhaust_descriptors` |
+| One skipped turn is reported as `sequencer_skipped` for a whole cycle of terms, about 150 s. | `crates/consensus/tests/scenarios/yielding.rs` |
 | With one archive, `history_at_risk` shows where snapshots are rarer than `retention`. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it. | `clients/tests/test_java_cluster.py` |
 
@@ -104,6 +105,10 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - A package's concurrent lookups with `min_height` open one connection each. Seen on real processes.
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
+- While the others stall, a sequencer that reaches no verifier causes a gap of 150 to 270 ms every 10 s. Seen on real processes ([journal](independent-check-of-yielding.md)).
+- Under CPU starvation and a flood of batches, verifiers once listed an honest leader as `censoring` ([ci-time.md](ci-time.md)).
+- An id that only an observer holds stays `pending`, with `unavailable`, if that node sheds the query for the whole timeout.
+- Tools with `--url` may wait about 7 s for a name's silent first address. `cluster down` kills a gateway after 10 s, although its drain may take 20 s.
 - A long database lock can raise the sink's timeouts to 16 minutes.
 - Seen on real processes, and not traced: a status once said that the log had stopped while payments committed with syncs of 600 ms.
   A node that was paused during a state sync and a restore repeated the sync every second.
@@ -120,6 +125,8 @@ These are documented limits or costs of a fix, and have no expected failure.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
 - A dead node needs `accept-loss` to leave a pruning cluster if the oldest verifiers never recorded its `retention`, or if that was raised recently.
+- A verifier behind a link with a constant delay counts as distant, and is not named slow. If most verifiers are slow, none is named.
+- A sequencer's score leaves out how late it executes blocks.
 - Each liar that is asked can cost a download 500 ms.
 - Growing from 31 to 100 verifiers stalled payments for 6 s when each voter shared its one core with two new nodes.
 
@@ -145,7 +152,13 @@ All but the last two need a new message, format or ledger rule.
 
 | Target | Measured | Cause |
 | --- | --- | --- |
-| Healthy p99 at 25,000/s no worse than 4fc387a; later 0.7 times | 273, 136, 73 ms against 52, 124, 57 on noisy hosts. At `3f92ae0`: 98, 64, 58, 44, 36, 101 against 66, 48, 53, 32, 54, 118 | Network hops are over half of the tail, which follows the leader's machine. Slow machines lead equally often. [The trace](payment-trace.md#on-the-reference-cluster), [four attempts](intake-credits.md#the-healthy-tail). |
+| One site: p99 40 ms | 42.1, 42.4, 38.6 against 54, 87, 51 of 0.3.0 | [latency-at-full-size.md](latency-at-full-size.md) has the obstacles of this row and the next five. |
+| Four sites: p50 80 ms, p99 115 ms | 85, 83, 83; 199, 179, 122 against 127, 123, 120; 191, 182, 197 | Handovers and a noisy load host |
+| Reads' p99: 0.6 times that of 0.3.0 | 0.74 in one site, 0.69 in four | Packages' reads and reads with a minimum height do not choose their server by its delay. The cost of signed rounds is not measured. |
+| A paused leader: slowest payment 200 ms | 259, 231, 214. Four of twelve later runs had 393 to 475 when it resumed. | The fix for the resumed leader has only a scenario. |
+| 301 verifiers: 0.5 times the p99 of 0.3.0 | 0.85 | Not worked on |
+| Overload no worse than 0.3.0; less code for reputation and routing | The median rate is 9% lower, with overlapping ranges. The code grew by about 400 lines. | The share of the highest rate and a small submitter's p99 were not compared on separate machines. |
+| A national rail; catch-up time and disk growth with 0.4.0 | Not measured | |
 | Overload at 1.5 times the rate of 4fc387a | 1.38 to 1.47 in runs of 20 s, batched and with single signatures | One block is built at a time, and a sequencer on a slow machine trails the log. |
 | Overload: 0.05 copies, nobody listed, recovery from a pause in 10 s | Batched 0.137, 0.039, 0.106; one of six runs listed a sequencer as slow; one of three pauses had not recovered after 11 s | Not isolated. `3e7f5c7` met all three on other hosts, at other rates. The hosts were noisy, but the backlog that a stalled origin now collects also doubles or triples the copies after a simulated pause. Compare with `ef3ff86` on one set of hosts. |
 | A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | As in the two rows above. The pipeline alone takes about 170 ms with full blocks. |
@@ -157,7 +170,6 @@ All but the last two need a new message, format or ledger rule.
 | Local cluster: p99 24 ms at 25,000/s, 100 ms at 300,000/s | 27 ms (4fc387a: 21 to 30); 120 to 155 ms (75 to 398) | Not isolated. A stream adds a hop and a second signature check. |
 | 2 cores and 500 submitters: the rate of 0.1.0 | 9.0, 8.3, 10.9 against 10.8, 9.4, 5.6 thousand/s | The medians differ by 4%, within the noise. |
 | A much smaller intake | 6,293 lines at `ef3ff86` against 6,440, and more rules since. The router fell from 1,215 to 535. | Streams and credits grew the sequencer's side, and reports the reputation. |
-| Fresh reads: p99 15 ms | 22 to over 100 ms, like 4fc387a | Not worked on. The cost of signed rounds for packages' reads is not measured. |
 | Within twice the hardware's limit | 3 to 13 times in latency and 4 to 6 times in rate, on one machine | [where-the-time-goes.md](where-the-time-goes.md) |
 | The other rows of latency and highest rate, and the peers | Not measured with this intake | Only the trace of a payment's stages is built. |
 
@@ -179,7 +191,6 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Two promises are weaker than in 4fc387a, by design: a block's time has no bound of 4 s behind, and clock steps cover only new ids of the true time.
 - Liars can keep a verifier that their quorum does not need from voting, while the only honest sequencer is listed. The log grows, and the verifier votes
   within 411 ms once it is needed ([adversaries.md](adversaries.md)).
-- In an epoch of protocol version 2, a new or rebooted verifier has a whole step budget, so a second step of a quorum's wall clocks can exceed the limit.
 - Each stalling source of a state sync costs 500 ms. Their order is secret, so the bound is statistical: at most 3.9 s in 45 cases with a small state. Liars can waste the attempt that uses the highest head.
 - A state sync's speed on real machines was not measured again with the new order of sources.
 
@@ -191,6 +202,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
   A stalled origin limits its backlog only by its speed of execution.
 - On real processes, harness seed 8205 (an overload with blocks of 16) left transfers pending at the drain timeout, as on `ef3ff86`. In seed 8304 (an overload with syncs of 60 ms) the rate fell
   from 2,000/s to between 350 and 1,300/s after a pause. The cause is unknown.
+- A hedge that the budget skips is not tried again, and only the first envelope of a submission is hedged.
+- `standby_that_a_liar_keeps_behind_still_leads` exceeded 5 s once, on an intermediate build with hedging. Seeds 0 to 59 passed at e504dac9. The cause is unknown.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
 - One token can hold up to 8 windows in the queue with credit that it has not used. The fair queue protects the others. Read from the code.
 - `PartlyLogged` needs a full window. The figures of [retry-floods.md](retry-floods.md) were not measured again.
@@ -204,7 +217,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - A request whose ids 4fc387a replaced after more than 12 hours must be looked up, and not retried.
 - The members' statements, not a ledger rule, keep an epoch from losing history or reusing a retired key. No block can show either.
 - The ledger does not check currencies. Clients and the gateway do.
-- Old command binaries pay nothing, but say that no sequencer was accepting envelopes, instead of naming their version.
+- A command binary of another wire version pays nothing, but `transfer` says that no sequencer was accepting envelopes, instead of naming the versions.
 - Execution does not check the indexes' checksums, so damaged memory can make one node panic. Read from the code.
 - A sink table that fell behind retention cannot continue.
 
@@ -224,9 +237,11 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
   `freeze_without_quorum_outlasts_deadline` and `recover_skips_views_slowly` (1 s), and the handover test with 31 verifiers (a fetch in 200 ms). `crates/cli/tests/renewal.rs` failed once on starved cores, for an inferred cause.
 - CI requires the throttling of empty frames with 2 peers, and with 11 only on idle cores. The status page's tests hide a sequencer that is skipped as slow.
 - `storage/full_disk_prevents_start_with_retention` fills a disk of 122 MiB instead of 90, so that enough can be pruned. The package's lock for absences has no test with `fork`.
-- `test_intake.py` allows copies of half of the envelopes in CI, and none with idle cores. The simulator asserts none.
-- `operator/released_node_stops_restored_cluster` first waits until the nodes know of the recovery. The time before that has only a unit test.
-- The simulator's tests run protocol version 2 unless they need 3. It lacks the client's `Reader`, and the checks of peers after a recovery.
+- `test_intake.py` allows copies of half of the envelopes in CI. With idle cores it allows the hedges' 4%, as the simulator does.
+- The simulator lacks the client's `Reader`, and the checks of peers after a recovery.
+- No test has a liar that starts inside an honest sequencer's long term, or liars beside yielding on real processes.
+- Looser than in 0.3.0: the failover test waits longer for a resumed sequencer, hidden locks are tested only without the mesh, and the rate after a pause in overload is the sum of 8 seeds.
+- The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
 - `connectors/package_confirms_replaced_payment` tolerates a wrong `committed` for 30 s.
 - These expected failures show their bug, but a realistic fix would have to rewrite them: those in `overdue/pacing.rs`, `replaced_lock.rs`, `catch_up/lookups.rs` and `test_tools_sink_parts.py`,

@@ -70,6 +70,8 @@ Heartbeats every 15 ms would cost an idle leader 2,000 packets a second. Instead
 Verifiers complain after 45 ms. A verifier whose own machine stalls complains too, and in a long term such complaints added up to a quorum, so each final block cancels them.
 On 35 machines the gap in the log under a paused leader fell from 198 to 90 ms (one run each).
 
+A resumed leader caused a second gap, which [latency-at-full-size.md](latency-at-full-size.md#attempts-at-the-paused-leader) describes with the attempts that failed.
+
 ## Not built
 
 - **A first block that is prepared while the timeouts travel.** A build takes 0.6 to 2.2 ms at this load.
