@@ -240,3 +240,5 @@ The series was stopped when the load hosts turned out to be slow.
 
 Questions, which one machine cannot answer: does the whole change meet the required figures at full size, and what do `Commit` votes to every sequencer cost with 301 verifiers?
 [latency-at-full-size.md](latency-at-full-size.md) has the answers.
+
+A last question for the same cluster: does the postponed search remove the second gap when a paused leader resumes, and do the late fixes change the figures?
