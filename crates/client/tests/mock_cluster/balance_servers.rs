@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::chain::Chain;
 use crate::cluster::*;
-use crate::timers::discount_stalls;
+use crate::timers::{discount_stalls, stop_timers};
 
 const SEQUENCERS: [NodeIndex; 2] = [FIRST_SEQUENCER, SECOND_SEQUENCER];
 const NON_SEQUENCERS: [NodeIndex; 6] = [0, 1, 2, 3, 4, OBSERVER];
@@ -48,33 +48,43 @@ fn forge_balance(chain: &Chain, node: NodeIndex, query: &Query) -> MockReply {
     Some(Ok(reply))
 }
 
-#[tokio::test]
-async fn node_that_answers_rounds_and_fails_a_balance_query_gets_no_second_one() {
-    let _timers = discount_stalls();
-    let handlers: [BalanceHandler; 3] = [
-        |_, _, _| None,
-        |chain, node, query| Some(chain.answer_query_at(node, chain.get_height() - 1, query)),
-        forge_balance,
-    ];
-    for handler in handlers {
-        let cluster = MockCluster::start();
-        let faulty_queries =
-            handle_balance_queries(&cluster, MINORITY.into_iter().chain([OBSERVER]), handler);
-        let sequencer_queries = handle_balance_queries(&cluster, SEQUENCERS, answer_honestly);
-        let (reader, mut expected_balance, mut remaining_count) = (cluster.create_reader(), 1_000_000, 20);
-        // The first choice is random, so only the reads after the first fault count.
-        while remaining_count > 0 {
-            cluster.commit_operations(vec![create_transfer(1)]);
-            expected_balance -= 1;
-            let read = reader.read_account(1).await.unwrap();
-            assert_eq!(read.get_account().unwrap().balance, expected_balance);
-            remaining_count -= usize::from(!faulty_queries.lock().is_empty());
-        }
-        let mut queried_nodes = faulty_queries.lock().clone();
-        queried_nodes.sort_unstable();
-        assert!(queried_nodes.is_sorted_by(|left, right| left < right), "{queried_nodes:?}");
-        assert_eq!(sequencer_queries.lock().len(), 0);
+/// Requires that no node that answers balance queries with `handler` gets a second one.
+async fn assert_faulty_nodes_are_queried_once(handler: BalanceHandler) {
+    let cluster = MockCluster::start();
+    let faulty_queries = handle_balance_queries(&cluster, MINORITY.into_iter().chain([OBSERVER]), handler);
+    let sequencer_queries = handle_balance_queries(&cluster, SEQUENCERS, answer_honestly);
+    let (reader, mut expected_balance, mut remaining_count) = (cluster.create_reader(), 1_000_000, 20);
+    // The first choice is random, so only the reads after the first fault count.
+    while remaining_count > 0 {
+        cluster.commit_operations(vec![create_transfer(1)]);
+        expected_balance -= 1;
+        let read = reader.read_account(1).await.unwrap();
+        assert_eq!(read.get_account().unwrap().balance, expected_balance);
+        remaining_count -= usize::from(!faulty_queries.lock().is_empty());
+        // An unanswered query counts as late only once it is older than the honest nodes' delays.
+        tokio::time::advance(Duration::from_millis(50)).await;
     }
+    let mut queried_nodes = faulty_queries.lock().clone();
+    queried_nodes.sort_unstable();
+    assert!(queried_nodes.is_sorted_by(|left, right| left < right), "{queried_nodes:?}");
+    assert_eq!(sequencer_queries.lock().len(), 0);
+}
+
+#[tokio::test]
+async fn node_that_answers_rounds_and_ignores_a_balance_query_gets_no_second_one() {
+    let _timers = discount_stalls();
+    assert_faulty_nodes_are_queried_once(|_, _, _| None).await;
+}
+
+#[tokio::test]
+async fn node_that_answers_with_a_stale_or_forged_balance_gets_no_second_one() {
+    // A reply that arrives after that of a hedge is not checked.
+    let _timers = stop_timers();
+    assert_faulty_nodes_are_queried_once(|chain, node, query| {
+        Some(chain.answer_query_at(node, chain.get_height() - 1, query))
+    })
+    .await;
+    assert_faulty_nodes_are_queried_once(forge_balance).await;
 }
 
 #[tokio::test]
