@@ -37,6 +37,7 @@ take about 1,800 s of CPU. The last column is from an earlier run under the same
 
 Fresh clones with empty build directories, on the same machine. The first took 16.3 minutes beside other work, and failed two simulator tests that a change of the consensus had broken.
 The second, at d19af7c6, took **13.4 minutes**. One test of `test_recover.py` failed, because it relied on short terms.
+The third took 12.8 minutes. A test of balance reads failed, as it then did in 26 of 304 runs under load. It required that a silent node be avoided before its query was older than the honest nodes' delays. It now advances the clock between reads, and stops the timers for lying nodes, whose replies go unchecked if a hedge wins. It then passed 1,200 of 1,200.
 
 | Phase of the second run | Start, s | End, s |
 | --- | --- | --- |

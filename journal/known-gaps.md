@@ -155,10 +155,11 @@ All but the last two need a new message, format or ledger rule.
 | One site: p99 40 ms | 42.1, 42.4, 38.6 against 54, 87, 51 of 0.3.0 | [latency-at-full-size.md](latency-at-full-size.md) has the obstacles of this row and the next five. |
 | Four sites: p50 80 ms, p99 115 ms | 85, 83, 83; 199, 179, 122 against 127, 123, 120; 191, 182, 197 | Handovers and a noisy load host |
 | Reads' p99: 0.6 times that of 0.3.0 | 0.74 in one site, 0.69 in four | Packages' reads and reads with a minimum height do not choose their server by its delay. The cost of signed rounds is not measured. |
-| A paused leader: slowest payment 200 ms | 259, 231, 214. Four of twelve later runs had 393 to 475 when it resumed. | The fix for the resumed leader has only a scenario. |
+| A paused leader: slowest payment 200 ms | 362, 199.7, 118. Before the last fix: 259, 231, 214. | Met by one median, without margin. |
 | 301 verifiers: 0.5 times the p99 of 0.3.0 | 0.85 | Not worked on |
-| Overload no worse than 0.3.0; less code for reputation and routing | The median rate is 9% lower, with overlapping ranges. The code grew by about 400 lines. | The share of the highest rate and a small submitter's p99 were not compared on separate machines. |
+| Overload no worse than 0.3.0; less code for reputation and routing | The median rate is 0.91, 0.99 and 0.88 times in three series on noisy hosts, so a regression is not excluded. The code grew by about 400 lines. | The share of the highest rate and a small submitter's p99 were not compared on separate machines. |
 | A national rail; catch-up time and disk growth with 0.4.0 | Not measured | |
+| p99 280 ms with blocks every 200 ms | 262, 260, 355 against 251, 252, 257, on a noisy host | Met by the median only |
 | Overload at 1.5 times the rate of 4fc387a | 1.38 to 1.47 in runs of 20 s, batched and with single signatures | One block is built at a time, and a sequencer on a slow machine trails the log. |
 | Overload: 0.05 copies, nobody listed, recovery from a pause in 10 s | Batched 0.137, 0.039, 0.106; one of six runs listed a sequencer as slow; one of three pauses had not recovered after 11 s | Not isolated. `3e7f5c7` met all three on other hosts, at other rates. The hosts were noisy, but the backlog that a stalled origin now collects also doubles or triples the copies after a simulated pause. Compare with `ef3ff86` on one set of hosts. |
 | A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | As in the two rows above. The pipeline alone takes about 170 ms with full blocks. |
@@ -254,6 +255,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batches were partial. The large model checks passed at `fa96976b`, and the signing rules have not changed since.
 - The expected failures `stress/k45_repeated_block_replies_stop_slow_network` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
+- Of the last 8,400 fresh seeds two failed, both like known issues: one after an equivocation, and 71005651 with blocks of 4 entries and an id window of 2 s.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 
 ## Not built
