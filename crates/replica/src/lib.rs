@@ -15,6 +15,7 @@ mod queries;
 mod recovery;
 mod renewal;
 mod replica;
+mod selection;
 mod snapshots;
 mod trace;
 
