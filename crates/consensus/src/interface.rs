@@ -19,6 +19,7 @@ pub struct Time {
 }
 
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "an input is moved once, and never stored in bulk")]
 pub enum Input {
     /// `from` is the authenticated peer. Only a proposal may have been relayed.
     Message {

@@ -1,12 +1,18 @@
 //! Votes, stake-weighted certificates and proofs of finality.
 
+use std::io::{Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::genesis::MAX_NODES;
+use crate::recovery::Lineage;
 use crate::{
-    Committee, Domain, Genesis, Hash, Header, NodeIndex, Signature, SignatureBatch, SigningKey, VerifyError,
-    get_view_epoch,
+    Committee, DecodeError, Domain, Genesis, Hash, Header, IncarnationId, NodeIndex, Signature,
+    SignatureBatch, SigningKey, VerifyError, get_view_epoch,
 };
+
+/// In the first byte of a certificate, beside the phase: the id of an incarnation follows the signatures.
+const HAS_INCARNATION: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Phase {
@@ -39,19 +45,30 @@ impl Vote {
 }
 
 /// Signatures of a quorum over one vote. Decoding does not verify it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     pub vote: Vote,
+    /// The incarnation in which the verifiers signed.
+    pub incarnation: IncarnationId,
     /// In ascending order of verifier.
-    #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_NODES, _>")]
     signatures: Vec<(NodeIndex, Signature)>,
 }
 
 impl Certificate {
+    /// For signatures of the initial incarnation.
     pub fn new(vote: Vote, signatures: impl IntoIterator<Item = (NodeIndex, Signature)>) -> Self {
         let mut signatures: Vec<_> = signatures.into_iter().collect();
         signatures.sort_unstable_by_key(|(verifier, _)| *verifier);
-        Self { vote, signatures }
+        Self { vote, incarnation: IncarnationId::INITIAL, signatures }
+    }
+
+    /// For signatures of the incarnation of `committee`.
+    pub fn from_committee(
+        committee: &Committee,
+        vote: Vote,
+        signatures: impl IntoIterator<Item = (NodeIndex, Signature)>,
+    ) -> Self {
+        Self { incarnation: committee.get_incarnation(), ..Self::new(vote, signatures) }
     }
 
     pub fn iter_signers(&self) -> impl Iterator<Item = NodeIndex> + '_ {
@@ -63,6 +80,7 @@ impl Certificate {
     }
 
     /// Checks that distinct verifiers with more than two thirds of the stake signed, and every signature.
+    /// Of an earlier incarnation, only the finality certificate of a surviving block is valid.
     pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         let mut batch = SignatureBatch::default();
         self.add_to_batch(committee, &mut batch)?;
@@ -71,13 +89,21 @@ impl Certificate {
 
     /// Checks the signers and leaves the signatures to `batch`.
     pub fn add_to_batch(&self, committee: &Committee, batch: &mut SignatureBatch) -> Result<(), VerifyError> {
+        self.check_survival(committee.get_lineage())?;
         committee.check_view(self.vote.view)?;
         committee.check_quorum(self.iter_signers())?;
-        let digest = self.vote.compute_digest(committee);
+        let digest = committee.compute_value_digest_in(self.incarnation, &Domain::VOTE, &self.vote);
         for (verifier, signature) in &self.signatures {
             batch.add_decompressed(committee.get_node_key(*verifier), digest, *signature);
         }
         Ok(())
+    }
+
+    /// Checks, without the signatures, that this certificate counts in the log of `lineage`.
+    pub fn check_survival(&self, lineage: &Lineage) -> Result<(), VerifyError> {
+        lineage.check_survival(self.incarnation, self.vote.height, &self.vote.block_hash)?;
+        let is_counted = self.vote.phase == Phase::Commit || self.incarnation == lineage.get_incarnation();
+        is_counted.then_some(()).ok_or(VerifyError::EndedIncarnation(self.incarnation))
     }
 
     /// Checks, without the signatures, that this is a finality certificate for `header`.
@@ -91,6 +117,32 @@ impl Certificate {
             return Err(VerifyError::WrongBlock { height: header.height });
         }
         Ok(())
+    }
+}
+
+impl BorshSerialize for Certificate {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let Vote { phase, view, height, block_hash } = self.vote;
+        let incarnation = Some(self.incarnation).filter(|id| !id.is_initial());
+        let tag = phase as u8 | incarnation.map_or(0, |_| HAS_INCARNATION);
+        (tag, view, height, block_hash, &self.signatures).serialize(writer)?;
+        incarnation.map_or(Ok(()), |id| id.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Certificate {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let tag = u8::deserialize_reader(reader)?;
+        let phase = borsh::from_slice(&[tag & !HAS_INCARNATION])?;
+        let (view, height, block_hash) = BorshDeserialize::deserialize_reader(reader)?;
+        let signatures = crate::bounded::read_list::<MAX_NODES, _>(reader)?;
+        let incarnation =
+            (tag & HAS_INCARNATION != 0).then(|| IncarnationId::deserialize_reader(reader)).transpose()?;
+        if incarnation.is_some_and(|id| id.is_initial()) {
+            return Err(DecodeError::new("the certificate encodes the initial incarnation").into());
+        }
+        let vote = Vote { phase, view, height, block_hash };
+        Ok(Self { vote, incarnation: incarnation.unwrap_or_default(), signatures })
     }
 }
 

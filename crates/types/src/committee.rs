@@ -5,8 +5,10 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::epoch::{EpochConfig, Member};
+use crate::recovery::Lineage;
 use crate::{
-    DecompressedKey, Domain, Hash, Header, NodeIndex, NodeList, Role, Signature, SigningKey, VerifyError,
+    DecompressedKey, Domain, Hash, Header, IncarnationId, NodeIndex, NodeList, Role, Signature, SigningKey,
+    VerifyError,
 };
 
 /// Each epoch has its own range of views, so a view, and with it a vote, names its epoch.
@@ -23,6 +25,8 @@ pub struct Committee {
     pub block_interval_ms: Option<u32>,
     config: Arc<EpochConfig>,
     base_header: Header,
+    /// Of the whole chain, so the committee of an ended epoch also knows the later recoveries.
+    lineage: Lineage,
     /// By node id.
     members: Vec<Option<Arc<(Member, DecompressedKey)>>>,
     nodes: NodeList,
@@ -46,6 +50,7 @@ impl Committee {
             max_clock_skew_ms: config.limits.max_clock_skew_ms,
             block_interval_ms: config.limits.block_interval_ms,
             base_header,
+            lineage: Lineage::default(),
             members,
             nodes: config.nodes.iter().map(|node| node.id).collect(),
             verifiers: list_role(Role::Verifier),
@@ -72,6 +77,18 @@ impl Committee {
                 Some(Arc::new((Member { role: Role::Observer, stake: 0, ..guest }, key)));
         }
         committee
+    }
+
+    pub fn with_lineage(&self, lineage: Lineage) -> Self {
+        Self { lineage, ..self.clone() }
+    }
+
+    pub fn get_lineage(&self) -> &Lineage {
+        &self.lineage
+    }
+
+    pub fn get_incarnation(&self) -> IncarnationId {
+        self.lineage.get_incarnation()
     }
 
     pub fn get_cluster_id(&self) -> Hash {
@@ -213,18 +230,37 @@ impl Committee {
         }
     }
 
-    /// Returns what Ed25519 signs: the keyed hash of the cluster id, the epoch and the hash of `payload`.
+    /// Returns what Ed25519 signs: the keyed hash of the cluster id, the epoch, the hash of `payload` and the
+    /// incarnation.
     pub fn compute_signing_digest(&self, domain: &Domain, payload: &[u8]) -> Hash {
+        self.compute_digest_in(self.get_incarnation(), domain, payload)
+    }
+
+    fn compute_digest_in(&self, incarnation: IncarnationId, domain: &Domain, payload: &[u8]) -> Hash {
         let mut hasher = domain.create_hasher();
         hasher.update(&self.get_cluster_id().0).update(&self.epoch.to_le_bytes());
         // Hashing the payload by itself keeps it aligned to BLAKE3 chunks, which vector code needs.
         hasher.update(blake3::hash(payload).as_bytes());
+        if !incarnation.is_initial() {
+            hasher.update(&incarnation.0);
+        }
         Hash(hasher.finalize().into())
     }
 
     /// Returns the signing digest of the borsh encoding of `value`.
     pub fn compute_value_digest(&self, domain: &Domain, value: &impl BorshSerialize) -> Hash {
-        self.compute_signing_digest(domain, &borsh::to_vec(value).expect("a vector accepts every write"))
+        self.compute_value_digest_in(self.get_incarnation(), domain, value)
+    }
+
+    /// Like `compute_value_digest`, for a signature of an earlier `incarnation`.
+    pub(crate) fn compute_value_digest_in(
+        &self,
+        incarnation: IncarnationId,
+        domain: &Domain,
+        value: &impl BorshSerialize,
+    ) -> Hash {
+        let payload = borsh::to_vec(value).expect("a vector accepts every write");
+        self.compute_digest_in(incarnation, domain, &payload)
     }
 
     pub fn sign_value(&self, key: &SigningKey, domain: &Domain, value: &impl BorshSerialize) -> Signature {
@@ -238,9 +274,16 @@ impl Committee {
         domain: &Domain,
         value: &impl BorshSerialize,
     ) -> Result<(), VerifyError> {
+        self.verify_quorum_digest(signatures, self.compute_value_digest(domain, value))
+    }
+
+    pub(crate) fn verify_quorum_digest(
+        &self,
+        signatures: &[(NodeIndex, Signature)],
+        digest: Hash,
+    ) -> Result<(), VerifyError> {
         self.check_quorum(signatures.iter().map(|(verifier, _)| *verifier))?;
-        let (digest, mut batch) =
-            (self.compute_value_digest(domain, value), crate::SignatureBatch::default());
+        let mut batch = crate::SignatureBatch::default();
         for (verifier, signature) in signatures {
             batch.add_decompressed(self.get_node_key(*verifier), digest, *signature);
         }

@@ -1,7 +1,7 @@
 //! Errors for untrusted input.
 
 use crate::epoch::Checkpoint;
-use crate::{Hash, NodeIndex};
+use crate::{Hash, IncarnationId, NodeIndex};
 
 /// Bytes or text that are not a canonical encoding.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +54,14 @@ pub enum VerifyError {
         "two different boundaries of epoch {epoch} are certified, so its keys have signed a second history"
     )]
     ConflictingBoundaries { epoch: u64 },
+    #[error("the signatures are of incarnation {0}, to which the known recoveries do not lead")]
+    UnknownIncarnation(IncarnationId),
+    #[error("the signatures are of incarnation {0}, which a recovery has ended")]
+    EndedIncarnation(IncarnationId),
+    #[error("a recovery has replaced the block at height {height}")]
+    ReplacedBlock { height: u64 },
+    #[error("the recovery proposal does not continue this log: {field} is wrong")]
+    InvalidRecovery { field: &'static str },
     #[error("the epoch proofs do not lead to the checkpoint {0}")]
     WrongCheckpoint(Checkpoint),
     #[error("the header at height {height} is not a known boundary, and has no renewal")]

@@ -53,7 +53,10 @@ impl Membership {
         let committee = latest.with_observers(nodes.values().filter(|it| !latest.is_member(it.id)).cloned());
         let nodes = nodes.into_values().map(|member| Member { stake: 0, ..member }).collect();
         let config = EpochConfig { epoch: 0, nodes, ..EpochConfig::clone(latest.get_config()) };
-        let nodes = Arc::new(Committee::new(config.into(), *epochs.get_genesis().get_header()));
+        let nodes = Arc::new(
+            Committee::new(config.into(), *epochs.get_genesis().get_header())
+                .with_lineage(epochs.get_lineage().clone()),
+        );
         let (committee, roster) = (Arc::new(committee), Arc::new(Roster { nodes, other_keys, retired_keys }));
         Self { epochs, scheduled, is_in_transition, own, key, committee, roster }
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Raise this with any change to the rules for blocks or signatures, and keep the previous rules, under which the
 /// blocks of earlier epochs replay.
-const LATEST_VERSION: u16 = 3;
+const LATEST_VERSION: u16 = 4;
 /// Version 1 had no epochs. A genesis from that time names no version, and its epoch 0 has this one.
 const MIN_VERSION: u16 = 2;
 /// From this version on, a key lookup can renew its key, and a permission that the signer lacks binds no key.

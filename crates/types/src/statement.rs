@@ -79,7 +79,19 @@ impl Statement {
         if self.claim.epoch != committee.epoch {
             return Err(VerifyError::WrongEpoch { expected: committee.epoch, actual: self.claim.epoch });
         }
-        committee.verify_quorum_value(&self.signatures, &DOMAIN, &self.claim).map(|()| &self.claim)
+        // A statement does not name its incarnation. Any of the lineage may have signed it.
+        let (lineage, Claim { height, block_hash, .. }) = (committee.get_lineage(), &self.claim);
+        for incarnation in lineage.iter_incarnations() {
+            let digest = committee.compute_value_digest_in(incarnation, &DOMAIN, &self.claim);
+            match committee.verify_quorum_digest(&self.signatures, digest) {
+                Ok(()) => {
+                    return lineage.check_survival(incarnation, *height, block_hash).map(|()| &self.claim);
+                }
+                Err(VerifyError::InvalidSignature) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Err(VerifyError::InvalidSignature)
     }
 }
 

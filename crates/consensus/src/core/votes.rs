@@ -85,7 +85,9 @@ impl VoteCollector {
                 batch.add_decompressed(committee.get_node_key(verifier), digest, *signature);
             },
         ));
-        committee.is_quorum(tally.get_stake()).then(|| Certificate::new(vote, tally.iter_signatures()))
+        committee
+            .is_quorum(tally.get_stake())
+            .then(|| Certificate::from_committee(committee, vote, tally.iter_signatures()))
     }
 }
 

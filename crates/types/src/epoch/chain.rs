@@ -1,9 +1,12 @@
-//! Follows the epoch proofs from the genesis, and picks the committee for each signed claim.
+//! Follows the epoch proofs and recovery proofs from the genesis, and picks the committee for each signed claim.
+
+mod recoveries;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::recoveries::ChainLink;
 use super::state::compute_next_epoch_hash;
 use super::{Checkpoint, EpochConfig, EpochError, Member, NODE_NAME_RULE, is_valid_node_name};
 use crate::statement::Claim;
@@ -52,7 +55,7 @@ impl<'a> From<&'a Header> for SignedClaim<'a> {
     }
 }
 
-/// The verified epochs from 0 to the latest that its owner knows. Cloning is cheap.
+/// The verified epochs from 0 to the latest that its owner knows, in the log of one incarnation. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct EpochChain {
     genesis: Arc<Genesis>,
@@ -124,9 +127,10 @@ impl EpochChain {
         self.proofs.partition_point(|proof| proof.boundary.height < height) as u64
     }
 
-    /// Returns the checkpoint of the latest epoch.
+    /// Returns the checkpoint of the latest epoch and the current incarnation.
     pub fn get_checkpoint(&self) -> Checkpoint {
-        Checkpoint::from_committee(&self.committees[self.first_current_epoch as usize])
+        let checkpoint = Checkpoint::from_committee(&self.committees[self.first_current_epoch as usize]);
+        Checkpoint { incarnation: self.get_incarnation(), ..checkpoint }
     }
 
     /// Returns the block that gave the verifiers of `epoch` their keys and stakes. A later boundary would exclude no
@@ -143,7 +147,8 @@ impl EpochChain {
         if let Some(committee) = self.get_committee(checkpoint.epoch) {
             check_checkpoint(checkpoint, committee.get_base_header())?;
         }
-        if self.checkpoint.is_none_or(|previous| previous.epoch < checkpoint.epoch) {
+        let get_rank = |checkpoint: Checkpoint| (checkpoint.epoch, !checkpoint.incarnation.is_initial());
+        if self.checkpoint.is_none_or(|previous| get_rank(previous) <= get_rank(checkpoint)) {
             self.checkpoint = Some(checkpoint);
         }
         Ok(())
@@ -153,18 +158,25 @@ impl EpochChain {
         self.checkpoint
     }
 
-    /// Fails while the latest epoch is below that of a required checkpoint.
+    /// Fails while the latest epoch is below that of a required checkpoint, or the lineage lacks its incarnation.
     pub fn check_checkpoint_reached(&self) -> Result<(), VerifyError> {
-        self.checkpoint.map_or(Ok(()), |checkpoint| self.find_committee(checkpoint.epoch).map(drop))
+        self.checkpoint.map_or(Ok(()), |checkpoint| {
+            self.get_lineage().find_later_proofs(checkpoint.incarnation)?;
+            self.find_committee(checkpoint.epoch).map(drop)
+        })
     }
 
-    /// Verifies `proof`. Returns false if the chain holds it already.
+    /// Verifies `proof`, which never changes the incarnation. Returns false if the chain holds it already.
     pub fn append_proof(&mut self, proof: impl Into<Arc<EpochProof>>) -> Result<bool, VerifyError> {
         let proof = proof.into();
         let EpochProof { boundary, certificate, next_config } = &*proof;
         let (epoch, known_proof) = (boundary.epoch, self.get_proof(boundary.epoch));
         if known_proof.is_some_and(|known| known.boundary == *boundary) {
             return Ok(false);
+        }
+        certificate.check_survival(self.get_lineage())?;
+        if known_proof.is_none() && certificate.incarnation != self.get_incarnation() {
+            return Err(VerifyError::EndedIncarnation(certificate.incarnation));
         }
         let committee = self.find_committee(epoch)?;
         certificate.check_finalizes(boundary)?;
@@ -185,7 +197,8 @@ impl EpochChain {
         if let Some(checkpoint) = self.checkpoint.filter(|it| it.epoch == epoch + 1) {
             check_checkpoint(checkpoint, boundary)?;
         }
-        let next_committee = Committee::new(next_config.clone(), *boundary);
+        let next_committee =
+            Committee::new(next_config.clone(), *boundary).with_lineage(self.get_lineage().clone());
         if !next_committee.has_same_verifiers(committee) {
             self.first_current_epoch = next_committee.epoch;
         }
@@ -202,12 +215,15 @@ impl EpochChain {
         proofs.into_iter().try_for_each(|proof| self.append_proof(proof).map(drop))
     }
 
-    /// Removes the epochs above `last_epoch`.
+    /// Removes the epochs above `last_epoch`, and the recoveries in them.
     pub fn truncate_epochs(&mut self, last_epoch: u64) {
         if let Ok(checkpoint) = self.find_checkpoint(last_epoch) {
             self.first_current_epoch = checkpoint.epoch;
             Arc::make_mut(&mut self.committees).truncate(last_epoch as usize + 1);
             Arc::make_mut(&mut self.proofs).truncate(last_epoch as usize);
+            let mut lineage = self.get_lineage().clone();
+            lineage.truncate_epochs(last_epoch);
+            self.set_lineage(&lineage);
         }
     }
 
@@ -236,18 +252,28 @@ impl EpochChain {
 
     /// Verifies `certificate` against the committee of its epoch.
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), VerifyError> {
+        certificate.check_survival(self.get_lineage())?;
         certificate.verify(self.find_committee(certificate.vote.get_epoch())?)
     }
 
     /// Verifies `proof` against the committee of its epoch, **even if that epoch has ended**. This suffices for
     /// a caller that follows the hash chain up to the boundary. Others need `verify_anchored_finality`.
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
-        proof.verify(self.select_committee(proof.get_certified_header())?)
+        proof.verify(self.select_proof_committee(proof)?)
+    }
+
+    /// The incarnation comes first, because the epochs of another one may be unknown or have other bounds.
+    pub fn select_proof_committee(&self, proof: &FinalityProof) -> Result<&Arc<Committee>, VerifyError> {
+        proof
+            .certificate
+            .iter()
+            .try_for_each(|certificate| certificate.check_survival(self.get_lineage()))?;
+        self.select_committee(proof.get_certified_header())
     }
 
     /// Like `verify_finality`, and also accepts skip links, which nodes never send to each other.
     pub fn verify_linked_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
-        let committee = self.select_committee(proof.get_certified_header())?;
+        let committee = self.select_proof_committee(proof)?;
         proof.check_skip_links(committee)?;
         proof.certificate.as_ref().map_or(Ok(()), |certificate| certificate.verify(committee))
     }
@@ -348,6 +374,8 @@ impl EpochChain {
 }
 
 fn check_checkpoint(expected: Checkpoint, base_header: &Header) -> Result<(), VerifyError> {
-    let is_match = Checkpoint::from_base_header(base_header) == expected;
+    let is_match =
+        Checkpoint { incarnation: expected.incarnation, ..Checkpoint::from_base_header(base_header) }
+            == expected;
     is_match.then_some(()).ok_or(VerifyError::WrongCheckpoint(expected))
 }

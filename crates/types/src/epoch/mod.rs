@@ -13,7 +13,7 @@ mod skip_links;
 mod state;
 pub mod testing;
 
-pub use chain::{EpochChain, EpochProof, SignedClaim};
+pub use chain::{ChainLink, EpochChain, EpochProof, SignedClaim};
 pub use checkpoint::Checkpoint;
 pub use config::{
     EpochConfig, INITIAL_PROTOCOL_VERSION, Member, MemberAddresses, NODE_NAME_RULE, is_valid_node_name,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::state::compute_next_epoch_hash;
 use super::{EpochChain, EpochConfig, EpochProof, EpochProposal, Readiness, SignedProposal};
+use crate::recovery::{DiskNonce, RecoveryApproval, RecoveryProof, RecoveryProposal};
 use crate::testing::{TestCluster, build_unexecuted_block, derive_test_key};
 use crate::wire::encode_frame;
 use crate::{
@@ -64,12 +65,36 @@ impl TestKeys {
         let vote = Vote { phase: Phase::Commit, view, height: header.height, block_hash };
         let sign_vote =
             |node| (node, vote.sign(committee, self.get_key(&committee.get_node(node).public_key)));
-        Certificate::new(vote, committee.get_verifiers().map(sign_vote))
+        Certificate::from_committee(committee, vote, committee.get_verifiers().map(sign_vote))
     }
 
     pub fn prove_header(&self, committee: &Committee, header: Header) -> FinalityProof {
         let certificate = Some(self.certify_header(committee, &header));
         FinalityProof { header, descendants: Vec::new(), certificate }
+    }
+
+    /// Returns a recovery of `chain` that keeps `base` and `locked_hashes`, with every verifier's approval.
+    pub fn prove_recovery(
+        &self,
+        chain: &EpochChain,
+        base: Header,
+        locked_hashes: Vec<Hash>,
+        start_us: u64,
+    ) -> Arc<RecoveryProof> {
+        let (committee, base_committee) = (chain.get_latest(), &chain.get_committees()[base.epoch as usize]);
+        let proposal = RecoveryProposal {
+            parent: chain.get_incarnation(),
+            base,
+            certificate: (base.height > 0).then(|| self.certify_header(base_committee, &base)),
+            locked_hashes,
+            start_us,
+            disk_nonces: committee.get_verifiers().map(|node| (node, DiskNonce([node as u8; 16]))).collect(),
+        };
+        let id = proposal.compute_id();
+        let sign_approval = |node| {
+            RecoveryApproval::sign(committee, node, self.get_key(&committee.get_node(node).public_key), id)
+        };
+        Arc::new(RecoveryProof::new(proposal, committee.get_verifiers().map(sign_approval)))
     }
 
     /// Ends the latest epoch of `chain` with an empty child of `parent`.
