@@ -1,6 +1,6 @@
 //! When a sequencer cuts a block, and how large the block may be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use attestlog_types::{Committee, NodeIndex};
 
@@ -18,6 +18,10 @@ const BASE_UNFINALIZED_BLOCKS: u64 = 8;
 const MAX_BLOCKS_PER_ROUND: u64 = 6;
 /// A longer round is mostly spent on disks and executors, where more blocks would only queue.
 const MAX_ROUND_TRIPS_PER_ROUND: u64 = 3;
+/// The least duration of an overload, and the longest gap between two of its full blocks.
+const MIN_OVERLOAD_US: u64 = 750_000;
+/// One for each stage of the executor.
+const MAX_RUNNING_BUILDS: usize = 3;
 /// A longer round is not caused by distance.
 const MAX_ROUND_US: u64 = 300_000;
 
@@ -77,6 +81,58 @@ pub(crate) fn get_cut_time_us(
         None if pipeline.pending_operations > 0 => pipeline.parent_cut_us + spacing_us,
         None => pipeline.parent_cut_us + config.max_block_spacing_us,
     })
+}
+
+/// The unanswered builds of a term.
+#[derive(Debug, Default)]
+pub(crate) struct RunningBuilds {
+    /// The monotonic time of each cut, and the timestamp of its block.
+    cuts_us: VecDeque<(u64, u64)>,
+    /// From the cut to the result of the last answered build.
+    last_duration_us: Option<u64>,
+}
+
+impl RunningBuilds {
+    pub fn get_count(&self) -> u64 {
+        self.cuts_us.len() as u64
+    }
+
+    pub fn get_last_timestamp_us(&self) -> Option<u64> {
+        self.cuts_us.back().map(|(_, timestamp_us)| *timestamp_us)
+    }
+
+    /// Whether to cut a child of the last running build. Without a backlog, that would only make the blocks smaller.
+    /// Running builds cannot take a required envelope, so they must end before the verifiers blame their blocks.
+    pub fn can_overlap(&self, config: &CoreConfig, pending_operations: usize) -> bool {
+        (1..MAX_RUNNING_BUILDS).contains(&self.cuts_us.len())
+            && pending_operations >= config.backlog_operations
+            && self.last_duration_us.is_some_and(|it| it <= config.min_overdue_timeout_us * 3 / 4)
+    }
+
+    pub fn record_cut(&mut self, timestamp_us: u64, now_us: u64) {
+        self.cuts_us.push_back((now_us, timestamp_us));
+    }
+
+    pub fn record_result(&mut self, now_us: u64) {
+        self.last_duration_us = self.cuts_us.pop_front().map(|(cut_us, _)| now_us - cut_us);
+    }
+}
+
+/// Tells an overload from a burst. The backlog of a handover fills a few blocks too, and must not cause the next one.
+#[derive(Debug, Default)]
+pub(crate) struct OverloadDetector {
+    /// The times of the first and the last block of the current series of full blocks.
+    series_us: Option<(u64, u64)>,
+}
+
+impl OverloadDetector {
+    /// Returns whether the series has lasted `MIN_OVERLOAD_US`.
+    pub fn record_full_block(&mut self, now_us: u64) -> bool {
+        let series_us = self.series_us.filter(|(_, last_us)| now_us - last_us <= MIN_OVERLOAD_US);
+        let first_us = series_us.map_or(now_us, |(first_us, _)| first_us);
+        self.series_us = Some((first_us, now_us));
+        now_us - first_us >= MIN_OVERLOAD_US
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -229,6 +285,30 @@ mod tests {
             let config = CoreConfig { max_unlocked_blocks, max_unfinalized_blocks, ..CoreConfig::default() };
             assert_eq!(get_cut_time_us(&config, None, NOW, pipeline), None);
         }
+    }
+
+    #[test]
+    fn builds_overlap_only_with_a_backlog_and_a_fast_executor() {
+        let (config, mut builds) = (CoreConfig::default(), RunningBuilds::default());
+        builds.record_cut(1, 0);
+        assert!(!builds.can_overlap(&config, 8192), "no build has been timed");
+        builds.record_result(75_000);
+        assert!(!builds.can_overlap(&config, 8192), "the running build is of another term");
+        for (timestamp_us, can_overlap) in [(2, true), (3, true), (4, false)] {
+            builds.record_cut(timestamp_us, 100_000);
+            assert_eq!(builds.can_overlap(&config, 8192), can_overlap);
+            assert!(!builds.can_overlap(&config, 8191));
+        }
+        builds.record_result(175_001);
+        assert!(!builds.can_overlap(&config, 8192));
+        assert_eq!((builds.get_count(), builds.get_last_timestamp_us()), (2, Some(4)));
+    }
+
+    #[test]
+    fn only_a_lasting_series_of_full_blocks_is_an_overload() {
+        let mut detector = OverloadDetector::default();
+        let verdicts = [0, 10, 200, 1000, 1400, 1749, 1750].map(|ms| detector.record_full_block(ms * 1000));
+        assert_eq!(verdicts, [false, false, false, false, false, false, true]);
     }
 
     #[test]

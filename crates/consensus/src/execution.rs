@@ -10,6 +10,13 @@ use serde::Serialize;
 /// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
 pub const MAX_BLOCK_ENVELOPES: usize = 4096;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BuildParent {
+    Block(Hash),
+    /// The block of the last `Build`, which is unanswered. If that build fails, so does this one.
+    PreviousBuild,
+}
+
 /// `Execute` and `Build` first roll the executor back to the named parent, and on success leave it at the
 /// new block. The parent is the final block or a block of an earlier request, which may have failed.
 #[derive(Clone, Debug)]
@@ -24,7 +31,7 @@ pub enum ExecutionRequest {
     },
     /// Builds a block from the streams, empty if need be. Answered by `ExecutionResult::Built`.
     Build {
-        parent_hash: Hash,
+        parent: BuildParent,
         timestamp_us: u64,
         /// The first envelope is taken even if it alone exceeds this.
         max_operations: usize,

@@ -120,10 +120,11 @@ impl ExecutorQueue {
         self.chain.push_back(Link { id, checks_signatures, request_number });
     }
 
-    /// No `push_execute` may follow until the result arrives, because the new block's hash is unknown.
-    pub fn push_build(&mut self, view: u64, parent: BlockId) {
+    /// No `push_execute` may follow until the result arrives, because the new block's hash is unknown. `ancestor` is
+    /// the parent, or that of the oldest unanswered build.
+    pub fn push_build(&mut self, view: u64, ancestor: BlockId) {
         self.requests.push_back(Request::Build { view });
-        self.remove_links_above(parent.height);
+        self.remove_links_above(ancestor.height);
     }
 
     pub fn push_trace(&mut self, id: BlockId) {

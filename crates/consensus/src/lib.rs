@@ -34,8 +34,8 @@ pub use complaint::{Complaint, ComplaintReason, SkipCertificate};
 pub use config::{CoreConfig, StateSyncThreshold};
 pub use evidence::{Evidence, EvidenceError};
 pub use execution::{
-    EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
-    MAX_BLOCK_ENVELOPES, OverdueEnvelope, OverdueSearch,
+    BuildParent, EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots,
+    ExecutionTrace, MAX_BLOCK_ENVELOPES, OverdueEnvelope, OverdueSearch,
 };
 pub use handover::{Certificates, HandoverCertificate, Timeout, TimeoutSet, TimeoutSignature, TipReport};
 pub use interface::{Action, CoreStatus, Input, Recipients, StallReason, StateSyncReason, Time};

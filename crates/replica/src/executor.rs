@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use attestlog_consensus::{
-    ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace, OverdueSearch,
+    BuildParent, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
+    OverdueSearch,
 };
 use attestlog_ledger::{
     ExecutionError, ExecutionPath, Ledger, ReadError, run_concurrently, verify_block_signatures,
 };
 use attestlog_types::entry_tree::compute_entries_root;
-use attestlog_types::{Block, Role};
+use attestlog_types::{Block, Hash, Role};
 use rayon::ThreadPool;
 
 use crate::Replica;
@@ -32,6 +33,7 @@ pub struct Executor {
     pub(crate) duplicate_filter: DuplicateFilter,
     /// Gives the reviews between two searches their time and their quarantine.
     pub(crate) last_search: Option<OverdueSearch>,
+    last_built_hash: Option<Hash>,
 }
 
 impl Executor {
@@ -42,6 +44,7 @@ impl Executor {
             path: ExecutionPath::Tuned,
             duplicate_filter: DuplicateFilter::new(),
             last_search: None,
+            last_built_hash: None,
         }
     }
 
@@ -73,7 +76,7 @@ impl Executor {
                 ExecutionResult::Loaded(block.ok().flatten())
             }
             ExecutionRequest::Build {
-                parent_hash,
+                parent,
                 timestamp_us,
                 max_operations,
                 quarantined_envelopes,
@@ -83,6 +86,10 @@ impl Executor {
                 if use_plain_path {
                     self.path = ExecutionPath::Plain;
                 }
+                let parent_hash = match (parent, self.last_built_hash.take()) {
+                    (BuildParent::Block(hash), _) | (BuildParent::PreviousBuild, Some(hash)) => hash,
+                    (BuildParent::PreviousBuild, None) => return ExecutionResult::Built(None),
+                };
                 let request = BlockRequest {
                     parent_hash,
                     timestamp_us,
@@ -90,7 +97,9 @@ impl Executor {
                     quarantined_envelopes,
                     required_envelopes,
                 };
-                ExecutionResult::Built(self.build_block(&request))
+                let block = self.build_block(&request);
+                self.last_built_hash = block.as_ref().map(|block| block.get_hash());
+                ExecutionResult::Built(block)
             }
             ExecutionRequest::CheckEnvelope { envelope, timestamps_us } => {
                 let state = check_envelope(&self.replica, &envelope, &timestamps_us);

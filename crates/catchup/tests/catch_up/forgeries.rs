@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use attestlog_consensus::{EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult};
+use attestlog_consensus::{BuildParent, EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult};
 use attestlog_replica::{ClientSink, Executor, HashedEnvelope, Replica, StreamMessage, StreamPosition};
 use attestlog_storage::MemoryFileSystem;
 use attestlog_types::testing::{TestCluster, derive_test_key};
@@ -119,7 +119,7 @@ impl Fixture {
     fn publish_block(&self) -> Arc<Block> {
         let head = self.get_replica().chain.get_head();
         let ExecutionResult::Built(Some(block)) = self.run_request(ExecutionRequest::Build {
-            parent_hash: head.compute_hash(),
+            parent: BuildParent::Block(head.compute_hash()),
             timestamp_us: head.timestamp_us + 1,
             max_operations: 1000,
             quarantined_envelopes: Vec::new(),

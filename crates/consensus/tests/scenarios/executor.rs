@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use attestlog_consensus::{
-    EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionTrace,
+    BuildParent, EnvelopeState, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionTrace,
 };
 use attestlog_types::record::Record;
 use attestlog_types::{Block, BlockBody, Domain, Envelope, Genesis, Hash, Header, ResultCode};
@@ -61,14 +61,18 @@ impl Executor {
                 ExecutionResult::Executed(self.execute_block(genesis, &block, check_signatures))
             }
             ExecutionRequest::Build {
-                parent_hash,
+                parent,
                 timestamp_us,
                 max_operations,
                 quarantined_envelopes,
                 required_envelopes,
                 use_plain_path,
             } => {
-                let parent = self.roll_back(parent_hash).expect("the parent of a build is applied");
+                let parent = match parent {
+                    BuildParent::Block(hash) => self.roll_back(hash),
+                    BuildParent::PreviousBuild => self.chain.last().copied(),
+                };
+                let parent = parent.expect("the parent of a build is applied");
                 self.pool.retain(|envelope| !quarantined_envelopes.contains(&envelope.compute_hash()));
                 self.pool.retain(|envelope| !required_envelopes.contains(envelope));
                 let mut envelopes = required_envelopes;

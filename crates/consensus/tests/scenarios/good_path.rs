@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use attestlog_consensus::{CoreConfig, Input, Message};
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{GenesisNode, Phase, Role, Vote};
+use attestlog_types::{GenesisNode, Header, Phase, Role, Vote};
 
 use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 
@@ -207,4 +207,38 @@ fn heartbeat_that_overtakes_a_certificate_causes_a_request_only_after_a_delay() 
     assert_eq!(request_count.get(), 0);
     cluster.run_for(20 * MS);
     assert_eq!(request_count.get(), 1);
+}
+
+/// Returns a cluster whose blocks are full with 32 transfers, and take 16 ms to build.
+fn start_small_block_cluster() -> Cluster {
+    let config = CoreConfig { max_block_operations: 32, backlog_operations: 16, ..CoreConfig::default() };
+    let mut cluster = Cluster::start_with(TestCluster::new(&[1; 4], 4, 0), config, 0);
+    (cluster.load_interval_us, cluster.execution_us_per_entry) = (Some(10 * MS), 500);
+    // Terms are long after the first cycle of views.
+    cluster.run_for(15 * SECOND);
+    cluster
+}
+
+#[test]
+fn backlog_is_cut_before_the_running_build_ends_and_keeps_the_term() {
+    let mut cluster = start_small_block_cluster();
+    let (height, view) = (cluster.get_height(), cluster.get_view());
+    (0..320).for_each(|_| cluster.submit_transfer());
+    let end_amount = cluster.get_next_amount();
+    cluster.run_for(3 * SECOND);
+
+    assert!((0..end_amount).all(|amount| cluster.latencies_us.contains_key(&amount)));
+    let overlaps =
+        |pair: &[Header]| pair[0].entry_count == 32 && pair[1].timestamp_us < pair[0].timestamp_us + 16 * MS;
+    assert!(cluster.final_headers[height as usize..].windows(2).any(overlaps));
+    assert_eq!(cluster.get_view(), view);
+}
+
+#[test]
+fn lasting_overload_rotates_the_leader() {
+    let mut cluster = start_small_block_cluster();
+    let view = cluster.get_view();
+    (cluster.load_interval_us, cluster.execution_us_per_entry) = (Some(MS), 1100);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_view() >= view + 2);
 }

@@ -1,5 +1,6 @@
 //! Derives the events of blocks from the inputs and actions of the consensus core.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -39,7 +40,8 @@ pub struct ConsensusTracer {
     min_block_spacing_us: u64,
     trigger: Trigger,
     input_us: u64,
-    /// Of the block that is being built.
+    running_cuts: VecDeque<Cut>,
+    /// Of the last answered build.
     cut: Option<Cut>,
     parent: Option<OwnBlock>,
 }
@@ -60,13 +62,24 @@ fn iter_certificates(message: &Message) -> impl Iterator<Item = &Certificate> {
 
 impl ConsensusTracer {
     pub fn new(tracer: Arc<Tracer>, min_block_spacing_us: u64) -> Self {
-        Self { tracer, min_block_spacing_us, trigger: Trigger::Other, input_us: 0, cut: None, parent: None }
+        Self {
+            tracer,
+            min_block_spacing_us,
+            trigger: Trigger::Other,
+            input_us: 0,
+            running_cuts: VecDeque::new(),
+            cut: None,
+            parent: None,
+        }
     }
 
     pub fn record_input(&mut self, input: &Input) {
         self.input_us = self.tracer.get_time_us();
         self.trigger = match input {
-            Input::Executed(ExecutionResult::Built(_)) => Trigger::Built,
+            Input::Executed(ExecutionResult::Built(_)) => {
+                self.cut = self.running_cuts.pop_front();
+                Trigger::Built
+            }
             Input::Message { from, message: Message::Vote { vote, .. } } => {
                 if vote.phase == Phase::Attest
                     && let Some(trace) = self.tracer.blocks.lock().get_mut(&get_voted_key(vote))
@@ -86,7 +99,8 @@ impl ConsensusTracer {
     pub fn record_action(&mut self, action: &Action) {
         match action {
             Action::Execute(ExecutionRequest::Build { .. }) => {
-                self.cut = Some(Cut { time_us: self.tracer.get_time_us(), trigger: self.trigger });
+                self.running_cuts
+                    .push_back(Cut { time_us: self.tracer.get_time_us(), trigger: self.trigger });
             }
             Action::Disseminate(Message::Proposal { proposal, .. }) if self.trigger == Trigger::Built => {
                 self.record_own_block(proposal.view, (proposal.height, proposal.block_hash));
