@@ -9,11 +9,10 @@ use attestlog_types::record::RecoveredState;
 use crate::catalog::SEGMENT_DIRECTORY;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, FileSystem, RealFileSystem};
-use crate::journal::{CarriedState, JOURNAL_DIRECTORY, ScanMode, replay_journal};
+use crate::journal::{JOURNAL_DIRECTORY, ScanMode, replay_journal};
 use crate::log::{Log, LogState, list_stable_segments};
 use crate::manifest::Manifest;
 use crate::reader::LogReader;
-use crate::store::collect_recovered_state;
 
 /// Enough for the frames that 32 threads read at once.
 const CACHE_BYTES: usize = 384 << 20;
@@ -31,17 +30,15 @@ pub fn open_archive_on(
     path: &Path,
     genesis: Arc<Genesis>,
 ) -> Result<LogReader> {
-    open_read_only(Directory::new(file_system, path), genesis)
-        .map(|(log, _)| LogReader { log: Arc::new(log) })
+    Ok(LogReader { log: Arc::new(open_read_only(Directory::new(file_system, path), genesis)?) })
 }
 
 /// Returns what a node would recover from the data directory at `path`.
 pub fn read_recovered_state(path: &Path, genesis: Arc<Genesis>) -> Result<RecoveredState> {
-    let (log, carried) = open_read_only(Directory::new(Arc::new(RealFileSystem), path), genesis)?;
-    collect_recovered_state(&log, carried.condition, carried.safety)
+    open_archive(path, genesis)?.read_recovered_state()
 }
 
-fn open_read_only(directory: Directory, genesis: Arc<Genesis>) -> Result<(Log, CarriedState)> {
+fn open_read_only(directory: Directory, genesis: Arc<Genesis>) -> Result<Log> {
     let journal_directory = directory.join(JOURNAL_DIRECTORY);
     let mut previous_failure = None;
     let mut attempt_count = 0;
@@ -52,8 +49,9 @@ fn open_read_only(directory: Directory, genesis: Arc<Genesis>) -> Result<(Log, C
         let replay = replay_journal(&journal_directory, &genesis, &manifest, ScanMode::Shared)?;
         let Some(damage) = replay.new_damage.or(replay.unused_space_damage) else {
             let segments = list_stable_segments(&directory.join(SEGMENT_DIRECTORY))?;
-            let state = LogState::new(replay.chain, &segments, &manifest);
-            return Ok((Log::new(genesis, directory, None, state, CACHE_BYTES), replay.carried));
+            let mut state = LogState::new(replay.chain, &segments, &manifest);
+            (state.condition, state.safety) = (replay.carried.condition, replay.carried.safety);
+            return Ok(Log::new(genesis, directory, None, state, CACHE_BYTES));
         };
         // A scan that races with the node's writes sees false damage, but not the same twice.
         attempt_count += 1;

@@ -19,7 +19,7 @@ use crate::catalog::{Catalog, SEGMENT_DIRECTORY, coalesce_ranges, list_segments,
 use crate::chain::Chain;
 use crate::config::StorageConfig;
 use crate::container::ContainerWriter;
-use crate::epochs::{EPOCH_DIRECTORY, write_proof};
+use crate::epochs::{EPOCH_DIRECTORY, write_links};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, FileSystem};
 use crate::journal::{JOURNAL_DIRECTORY, ScanMode, replay_journal};
@@ -255,7 +255,7 @@ fn copy_files(
         return Err(StorageError::Incomplete { path: source.log.directory.path.clone(), reason });
     }
     let epochs = source.select_final_epochs(known_epochs)?;
-    epochs.get_proofs(0).iter().try_for_each(|proof| write_proof(destination, proof))?;
+    write_links(destination, &EpochChain::new(source.log.genesis.clone()), &epochs)?;
     destination.rename_file(INCOMPLETE_MANIFEST_NAME, MANIFEST_NAME)?;
     destination.sync()?;
     Ok(summary)

@@ -22,7 +22,7 @@ use crate::epochs::read_epochs;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::holdings::HistoryPolicy;
-use crate::manifest::{CertifiedHeader, Manifest};
+use crate::manifest::{CertifiedHeader, Condition, Manifest};
 use crate::seal_queue::SealQueue;
 use crate::segment::{FrameHeaders, SegmentFile};
 
@@ -54,6 +54,9 @@ pub(crate) struct LogState {
     pub catalog: Catalog,
     pub checkpoints: Vec<CertifiedHeader>,
     pub pruned_height: u64,
+    /// As of the last sync.
+    pub condition: Condition,
+    pub safety: BTreeMap<u8, Bytes>,
     pub policy: HistoryPolicy,
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
@@ -75,6 +78,8 @@ pub(crate) struct LogState {
 pub(crate) struct Log {
     pub genesis: Arc<Genesis>,
     pub epochs: RwLock<EpochChain>,
+    /// Orders the changes of `epochs`.
+    pub epoch_files_lock: Mutex<()>,
     pub directory: Directory,
     pub segment_directory: Directory,
     pub state: RwLock<LogState>,
@@ -107,6 +112,8 @@ impl LogState {
             catalog,
             checkpoints: manifest.checkpoints.clone(),
             pruned_height: manifest.pruned_height,
+            condition: manifest.initial_condition,
+            safety: BTreeMap::new(),
             policy: HistoryPolicy::default(),
             damage: BTreeMap::new(),
             damaged_segments: Vec::new(),
@@ -244,6 +251,7 @@ impl Log {
         let frame_count = (cache_bytes / CACHE_BYTES_PER_FRAME).max(MIN_CACHED_FRAME_COUNT);
         let log = Self {
             epochs: RwLock::new(read_epochs(&directory, genesis.clone())),
+            epoch_files_lock: Mutex::default(),
             genesis,
             segment_directory: directory.join(SEGMENT_DIRECTORY),
             directory,

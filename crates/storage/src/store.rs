@@ -1,12 +1,10 @@
 //! Creates a data directory, and recovers one at start-up.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use attestlog_types::Genesis;
 use attestlog_types::record::RecoveredState;
-use bytes::Bytes;
 
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, list_segments};
 use crate::config::StorageConfig;
@@ -98,7 +96,8 @@ fn open_directory(
 
     let journal_end = replay.get_journal_end();
     let mut state = LogState::new(replay.chain, &segments, &manifest);
-    state.apply_retention(config.retention.as_ref(), replay.carried.condition.into());
+    (state.condition, state.safety) = (replay.carried.condition, replay.carried.safety);
+    state.apply_retention(config.retention.as_ref(), state.condition.into());
     let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
     // Pruning writes the manifest, whose loss is evidence that the journal has yet to record.
@@ -121,8 +120,8 @@ fn open_directory(
     log.write_manifest(&manifest)?;
     manifest.pruned_height = pruned_height;
 
-    let recovered = collect_recovered_state(&log, replay.carried.condition, replay.carried.safety)?;
     let reader = LogReader { log };
+    let recovered = reader.read_recovered_state()?;
     let maintenance = Maintenance::new(reader.clone(), files, snapshots.clone(), manifest, config)?;
     Ok(Store { writer, reader, maintenance, snapshots, recovered })
 }
@@ -221,19 +220,23 @@ fn clean_directory(directory: &Directory) -> Result<Vec<HeldRange>> {
     Ok(listing.current)
 }
 
-pub(crate) fn collect_recovered_state(
-    log: &Log,
-    condition: Condition,
-    safety: BTreeMap<u8, Bytes>,
-) -> Result<RecoveredState> {
-    let chain = &log.state.read().chain;
-    let entries = chain.list_unfinalized().into_iter();
-    let blocks = entries.filter_map(|entry| Some(log.read_journal_block(entry.hash, entry.source.as_ref()?)));
-    Ok(RecoveredState {
-        disk: condition.into(),
-        safety,
-        final_header: chain.get_tip().header,
-        final_certificate: chain.get_tip().certificate.clone(),
-        unfinalized_blocks: blocks.collect::<Result<_>>()?,
-    })
+impl LogReader {
+    /// Returns what a node would start from. The safety records are those of the last sync.
+    pub fn read_recovered_state(&self) -> Result<RecoveredState> {
+        let state = self.log.state.read();
+        let unfinalized: Vec<_> = state.chain.list_unfinalized().into_iter().cloned().collect();
+        let (disk, safety, tip) =
+            (state.condition.into(), state.safety.clone(), state.chain.get_tip().clone());
+        drop(state);
+        let blocks = unfinalized
+            .iter()
+            .filter_map(|it| Some(self.log.read_journal_block(it.hash, it.source.as_ref()?)));
+        Ok(RecoveredState {
+            disk,
+            safety,
+            final_header: tip.header,
+            final_certificate: tip.certificate,
+            unfinalized_blocks: blocks.collect::<Result<_>>()?,
+        })
+    }
 }

@@ -12,7 +12,6 @@ mod writer;
 
 pub(crate) use files::{JOURNAL_DIRECTORY, JournalFiles};
 pub(crate) use location::Location;
-pub(crate) use record::CarriedState;
 pub(crate) use replay::{Replay, replay_journal};
 pub(crate) use scan::ScanMode;
 pub(crate) use sector::MAX_SEQUENCE;

@@ -278,6 +278,7 @@ impl JournalWriter {
         current.next_sector = batch.get_end_sector();
         current.end.batch_count += 1;
         current.max_height = current.max_height.max(pending.max_height);
+        let has_safety = !pending.safety.is_empty();
         pending.safety.into_iter().for_each(|(key, value)| self.carried.set_safety(key, value));
         if let Some(watermark) = &mut self.watermark {
             watermark.record_end(current.end, &self.carried);
@@ -286,6 +287,10 @@ impl JournalWriter {
         for PendingBlock { height, hash, offset, length } in pending.blocks {
             let location = Location { file: file.clone(), batch, offset: prefix.length + offset, length };
             state.chain.set_source(height, hash, Some(BlockSource::Journal(location)));
+        }
+        if has_safety {
+            state.safety.clone_from(&self.carried.safety);
+            state.condition = self.carried.condition;
         }
         state.durable_height = state.chain.get_tip().header.height;
         Ok(())

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::{Context, DAMAGE_PAUSE, compute_delay, compute_listing_interval};
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, coalesce_ranges, list_segments};
 use crate::container::{ContainerReader, ContainerWriter, Footer};
-use crate::epochs::replace_proofs;
+use crate::epochs::{read_epochs, truncate_links, write_links};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
@@ -227,10 +227,8 @@ impl ArchiveDirectory {
             return Ok(());
         }
         // A restore can replace a later proof and leave every archived block valid.
-        let mut epochs = context.reader.get_epochs();
-        let proof_count = epochs.get_proofs(0).partition_point(|it| it.boundary.height <= last_height);
-        epochs.truncate_epochs(proof_count as u64);
-        replace_proofs(&self.directory, &epochs)
+        let epochs = truncate_links(context.reader.get_epochs(), last_height);
+        write_links(&self.directory, &read_epochs(&self.directory, context.log.genesis.clone()), &epochs)
     }
 
     /// Records a durable copy of a segment of the log, and stores the replaced times.

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use archive_directory::ArchiveSegments;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Certificate, EncodedBlock};
 use parking_lot::Mutex;
 pub(crate) use quarantine::QUARANTINE_SUFFIX;
@@ -283,6 +284,12 @@ impl Maintenance {
             import::store_history(&tasks.context, sealing_range, part, certificates, pool)?;
         }
         Ok(())
+    }
+
+    /// Replaces the stored epochs and recoveries atomically, unless `epochs` has replaced the final block. The store must
+    /// then be opened again, which sets aside what it has downloaded from a replaced log.
+    pub fn replace_epochs(&self, epochs: &EpochChain) -> Result<()> {
+        self.reader.log.replace_epochs(epochs)
     }
 
     /// Records that no peer provides the block at `height`. Pruning then stops waiting for that gap.

@@ -10,6 +10,7 @@ mod formats;
 mod history;
 mod journal;
 mod real_disk;
+mod recoveries;
 mod retention;
 mod snapshots;
 mod upgrade;
