@@ -10,7 +10,7 @@ use attestlog_types::MAX_ENVELOPE_OPERATIONS;
 use clap::{Args, Subcommand, value_parser};
 use humantime::parse_duration;
 
-use crate::workload::MixOptions;
+use crate::workload::{MixOptions, Shard};
 
 /// The longest schedule. It bounds the per-millisecond record of gaps.
 pub(crate) const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -52,6 +52,9 @@ pub struct LoadOptions {
     /// Send the transfers of this CSV file: at_us,client,debit,credit,amount,linked,retry_of.
     #[arg(long, conflicts_with = "rate")]
     pub trace: Option<PathBuf>,
+    /// Send only the clients of --trace and --reads with `client mod N = I`, so that N hosts share the files.
+    #[arg(long, value_name = "I/N", requires = "trace", conflicts_with = "rate")]
+    pub trace_shard: Option<Shard>,
     /// Also send the balance reads of this CSV file: at_us,client,account.
     #[arg(long)]
     pub reads: Option<PathBuf>,
@@ -86,6 +89,20 @@ pub struct LoadOptions {
     #[arg(long, value_parser = parse_number::<1000>)]
     #[arg(conflicts_with_all = ["trace", "reads"], help_heading = "Generated traffic")]
     pub reads_per_payment: Option<f64>,
+    /// Status lookups for each payment. Each asks for a transfer that recently got its receipt.
+    #[arg(long, default_value = "0", value_parser = parse_number::<1000>, conflicts_with = "trace")]
+    #[arg(help_heading = "Generated traffic")]
+    pub lookups_per_payment: f64,
+    /// The first N clients send --large-share of the payments, and the report has the other clients' latencies too.
+    #[arg(long, value_name = "N", conflicts_with_all = ["trace", "gateway"], help_heading = "Generated traffic")]
+    pub large_clients: Option<usize>,
+    /// The share of payments, from 0 to 1, that the --large-clients send together.
+    #[arg(long, default_value = "0.8", value_parser = parse_number::<1>, requires = "large_clients")]
+    #[arg(help_heading = "Generated traffic")]
+    pub large_share: f64,
+    /// Draw every account uniformly: no busy wallets, merchants or fee account.
+    #[arg(long, conflicts_with = "trace", help_heading = "Generated traffic")]
+    pub uniform_accounts: bool,
 
     /// The most transfers under one signature. A linked group is never split.
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=MAX_ENVELOPE_OPERATIONS as i64))]
@@ -121,7 +138,7 @@ pub struct LoadOptions {
     /// How long after the last scheduled transfer to keep waiting for outcomes.
     #[arg(long, default_value = "30s", value_parser = parse_limited_duration, help_heading = "Sending")]
     pub drain_timeout: Duration,
-    /// Worker threads [default: the number of cores, at most 4].
+    /// Worker threads [default: the number of cores, at most 8].
     #[arg(long, help_heading = "Sending")]
     pub threads: Option<NonZeroUsize>,
     /// Start at this time, in Unix seconds or RFC 3339 UTC, so that several hosts start together.

@@ -7,10 +7,12 @@ use crate::gap::GapTracker;
 use crate::history::HistoryWriter;
 use crate::measurement::Measurement;
 use crate::recorder::{FinishedRead, FinishedTransfer, Recorder, Status};
+use crate::workload::ReadKind;
 
 pub(crate) struct Collector {
     measurement: Measurement,
     has_series: bool,
+    first_small_client: Option<usize>,
     gaps: GapTracker,
     history: Option<HistoryWriter<File>>,
     /// Reused between rounds.
@@ -19,8 +21,20 @@ pub(crate) struct Collector {
 
 impl Collector {
     /// `measurement` holds the run's times and nothing else yet.
-    pub fn new(measurement: Measurement, has_series: bool, history: Option<HistoryWriter<File>>) -> Self {
-        Self { measurement, has_series, gaps: GapTracker::default(), history, transfers: Vec::new() }
+    pub fn new(
+        measurement: Measurement,
+        has_series: bool,
+        first_small_client: Option<usize>,
+        history: Option<HistoryWriter<File>>,
+    ) -> Self {
+        Self {
+            measurement,
+            has_series,
+            first_small_client,
+            gaps: GapTracker::default(),
+            history,
+            transfers: Vec::new(),
+        }
     }
 
     /// Takes everything that `recorder` holds. Only writing the history can fail.
@@ -61,6 +75,9 @@ impl Collector {
         if is_measured {
             counts.offered_count += 1;
             measurement.latencies.record_latency(scheduled_us, finished_us);
+            if self.first_small_client.is_some_and(|first| transfer.client >= first) {
+                measurement.small_client_latencies.record_latency(scheduled_us, finished_us);
+            }
             if status.has_receipt() {
                 measurement.last_receipt_us = measurement.last_receipt_us.max(finished_us);
             }
@@ -70,8 +87,12 @@ impl Collector {
 
     pub fn add_read(&mut self, read: FinishedRead) {
         if read.scheduled_us >= self.measurement.warmup_us {
-            self.measurement.read_latencies.record_latency(read.scheduled_us, read.finished_us);
-            self.measurement.failed_read_count += u64::from(!read.is_answered);
+            let reads = match read.kind {
+                ReadKind::Balance => &mut self.measurement.reads,
+                ReadKind::Lookup => &mut self.measurement.lookups,
+            };
+            reads.latencies.record_latency(read.scheduled_us, read.finished_us);
+            reads.failed_count += u64::from(!read.is_answered);
         }
     }
 
@@ -90,15 +111,15 @@ mod tests {
     use crate::recorder::TransferResult;
     use crate::workload::Ticket;
 
-    /// Measures a two-second schedule of `(scheduled_ms, finished_ms, status)`.
+    /// Measures a two-second schedule of `(scheduled_ms, finished_ms, status)`, each from its own client. Clients from 2 are small.
     fn measure_transfers(warmup_us: u64, transfers: &[(u64, u64, Status)]) -> Measurement {
         let times = Measurement { warmup_us, schedule_end_us: 2_000_000, ..Measurement::default() };
-        let mut collector = Collector::new(times, true, None);
-        for &(scheduled_ms, finished_ms, status) in transfers {
+        let mut collector = Collector::new(times, true, Some(2), None);
+        for (client, &(scheduled_ms, finished_ms, status)) in transfers.iter().enumerate() {
             let ticket = Ticket { row: 0, scheduled_us: scheduled_ms * 1000, id: TransferId::new(0, 0) };
             let result = TransferResult { status, ..TransferResult::PENDING };
             collector
-                .add_transfer(FinishedTransfer { ticket, finished_us: finished_ms * 1000, result })
+                .add_transfer(FinishedTransfer { client, ticket, finished_us: finished_ms * 1000, result })
                 .unwrap();
         }
         collector.finish_measurement().unwrap()
@@ -116,6 +137,8 @@ mod tests {
         assert_eq!((report.offered_per_second, report.final_per_second), (2.0, 0.75));
         assert_eq!((report.counts.unresolved_count, report.longest_gap_ms), (1, 5500));
         assert!((8000.0..8010.0).contains(&report.p99_ms), "p99_ms {}", report.p99_ms);
+        let small_clients = report.small_clients.unwrap();
+        assert_eq!((small_clients.offered_count, small_clients.p50_ms as u64 / 10), (2, 300));
     }
 
     #[test]

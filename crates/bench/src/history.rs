@@ -52,7 +52,7 @@ impl<W: Write> HistoryWriter<W> {
     /// No value needs CSV quoting.
     fn write_row(
         &mut self,
-        FinishedTransfer { ticket, finished_us, result }: &FinishedTransfer,
+        FinishedTransfer { ticket, finished_us, result, .. }: &FinishedTransfer,
     ) -> io::Result<()> {
         let (status, reason) =
             (result.status.get_name(), result.reason.map_or("", |reason| reason.get_name()));
@@ -88,7 +88,7 @@ mod tests {
         let mut writer = HistoryWriter::new(&mut output).unwrap();
         for (row, result) in [(1, rejection), (0, TransferResult::PENDING)] {
             let ticket = Ticket { row, scheduled_us: 10, id };
-            writer.add_transfer(FinishedTransfer { ticket, finished_us: 20, result }).unwrap();
+            writer.add_transfer(FinishedTransfer { client: 0, ticket, finished_us: 20, result }).unwrap();
         }
         writer.finish_file().unwrap();
         let expected = format!(

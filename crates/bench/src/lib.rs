@@ -20,6 +20,6 @@ mod workload;
 pub use accounts_file::{GenerateAccountsArguments, GenerateCommand, run_generate};
 pub use arguments::{BenchArguments, BenchCommand, LoadOptions};
 pub use measurement::Counts;
-pub use report::{BenchReport, ReadReport, SecondReport};
+pub use report::{BenchReport, LatencyReport, ReadReport, SecondReport};
 pub use run::run_bench;
 pub use stages::StageReport;

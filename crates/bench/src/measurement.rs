@@ -107,6 +107,19 @@ pub(crate) struct Second {
     pub latencies: Latencies,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ReadMeasurement {
+    pub latencies: Latencies,
+    pub failed_count: u64,
+}
+
+impl ReadMeasurement {
+    fn merge(&mut self, other: &Self) -> Result<()> {
+        self.failed_count += other.failed_count;
+        self.latencies.merge(&other.latencies)
+    }
+}
+
 /// Times are microseconds since `start_unix_us`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurement {
@@ -119,8 +132,10 @@ pub(crate) struct Measurement {
     pub latencies: Latencies,
     /// How late the pacing thread was, for each round of sending.
     pub send_delays: Latencies,
-    pub read_latencies: Latencies,
-    pub failed_read_count: u64,
+    /// Empty without --large-clients.
+    pub small_client_latencies: Latencies,
+    pub reads: ReadMeasurement,
+    pub lookups: ReadMeasurement,
     /// Empty unless requested.
     pub series: Vec<Second>,
     #[serde(default)]
@@ -148,11 +163,12 @@ impl Measurement {
         self.last_receipt_us = self.last_receipt_us.max(other.last_receipt_us);
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
         self.counts.add_counts(&other.counts);
-        self.failed_read_count += other.failed_read_count;
         self.stages.merge(&other.stages);
         self.latencies.merge(&other.latencies)?;
         self.send_delays.merge(&other.send_delays)?;
-        self.read_latencies.merge(&other.read_latencies)?;
+        self.small_client_latencies.merge(&other.small_client_latencies)?;
+        self.reads.merge(&other.reads)?;
+        self.lookups.merge(&other.lookups)?;
         for (index, second) in (0..).zip(&other.series) {
             let merged = self.get_second_mut(index * 1_000_000);
             merged.receipt_count += second.receipt_count;

@@ -65,9 +65,10 @@ impl Pacer<'_> {
     /// At the deadline, unsent reads remain in `reads`.
     pub fn send_reads(&self, reads: &mut Peekable<ReadSchedule>) {
         while let Some(first) = reads.peek()
-            && let Some(now_us) = self.wait_until(first.at_us, || self.target.can_start_read())
+            && let Some(now_us) = self.wait_until(first.at_us, || self.target.can_start_read(first))
         {
-            while let Some(read) = reads.next_if(|read| read.at_us <= now_us && self.target.can_start_read())
+            while let Some(read) =
+                reads.next_if(|read| read.at_us <= now_us && self.target.can_start_read(read))
             {
                 self.target.start_read(read, self.recorder);
             }

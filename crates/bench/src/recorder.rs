@@ -1,17 +1,20 @@
 //! Carries outcomes from the targets to the collector, at the cost of one uncontended lock each.
 
+use std::collections::VecDeque;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use attestlog_types::ResultCode;
+use attestlog_types::{ResultCode, TransferId};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
 use crate::stages::Sample;
-use crate::workload::Ticket;
+use crate::workload::{ReadKind, Ticket};
 
 const SHARD_COUNT: usize = 64;
+/// Lookups ask for one of this many transfers.
+const MAX_RECENT_IDS: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -56,6 +59,7 @@ impl TransferResult {
 
 #[derive(Clone, Copy)]
 pub(crate) struct FinishedTransfer {
+    pub client: usize,
     pub ticket: Ticket,
     pub finished_us: u64,
     pub result: TransferResult,
@@ -63,6 +67,7 @@ pub(crate) struct FinishedTransfer {
 
 #[derive(Clone, Copy)]
 pub(crate) struct FinishedRead {
+    pub kind: ReadKind,
     pub scheduled_us: u64,
     pub finished_us: u64,
     pub is_answered: bool,
@@ -77,18 +82,21 @@ pub(crate) struct Recorder {
     shards: Vec<Shard>,
     reads: Mutex<Vec<FinishedRead>>,
     samples: Mutex<Vec<Sample>>,
+    /// Of the latest transfers in the log, oldest first. `None` in a run without lookups.
+    recent_ids: Option<Mutex<VecDeque<TransferId>>>,
     /// Transfers that were sent and whose results the collector has not taken yet.
     outstanding_count: AtomicU64,
     fatal_error: OnceLock<String>,
 }
 
 impl Recorder {
-    pub fn new(start_time: Instant) -> Self {
+    pub fn new(start_time: Instant, has_lookups: bool) -> Self {
         Self {
             start_time,
             shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect(),
             reads: Mutex::default(),
             samples: Mutex::default(),
+            recent_ids: has_lookups.then(Mutex::default),
             outstanding_count: AtomicU64::new(0),
             fatal_error: OnceLock::new(),
         }
@@ -112,12 +120,17 @@ impl Recorder {
     }
 
     pub fn record_transfer(&self, client: usize, ticket: Ticket, result: TransferResult) {
-        let finished = FinishedTransfer { ticket, finished_us: self.get_time_us(), result };
+        let finished = FinishedTransfer { client, ticket, finished_us: self.get_time_us(), result };
         self.shards[client % SHARD_COUNT].0.lock().push(finished);
     }
 
-    pub fn record_read(&self, scheduled_us: u64, is_answered: bool) {
-        self.reads.lock().push(FinishedRead { scheduled_us, finished_us: self.get_time_us(), is_answered });
+    pub fn record_read(&self, kind: ReadKind, scheduled_us: u64, is_answered: bool) {
+        self.reads.lock().push(FinishedRead {
+            kind,
+            scheduled_us,
+            finished_us: self.get_time_us(),
+            is_answered,
+        });
     }
 
     /// Moves the transfers finished since the last call to the end of `transfers`.
@@ -125,6 +138,19 @@ impl Recorder {
         let initial_count = transfers.len();
         self.shards.iter().for_each(|shard| transfers.append(&mut shard.0.lock()));
         self.outstanding_count.fetch_sub((transfers.len() - initial_count) as u64, Ordering::Relaxed);
+        if let Some(mut ids) = self.recent_ids.as_ref().map(Mutex::lock) {
+            let is_logged =
+                |it: &&FinishedTransfer| matches!(it.result.status, Status::Committed | Status::Rejected);
+            ids.extend(transfers[initial_count..].iter().filter(is_logged).map(|it| it.ticket.id));
+            let excess_count = ids.len().saturating_sub(MAX_RECENT_IDS);
+            ids.drain(..excess_count);
+        }
+    }
+
+    /// Returns `None` before the first receipt.
+    pub fn select_recent_id(&self, random_number: usize) -> Option<TransferId> {
+        let ids = self.recent_ids.as_ref()?.lock();
+        random_number.checked_rem(ids.len()).map(|index| ids[index])
     }
 
     pub fn take_reads(&self) -> Vec<FinishedRead> {

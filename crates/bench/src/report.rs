@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::measurement::{Counts, Measurement};
+use crate::measurement::{Counts, Latencies, Measurement, ReadMeasurement};
 use crate::stages::StageReport;
 
 /// `docs/bench.md` defines each field.
@@ -26,7 +26,11 @@ pub struct BenchReport {
     pub duration_seconds: f64,
     pub warmup_seconds: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
+    pub small_clients: Option<LatencyReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub reads: Option<ReadReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lookups: Option<ReadReport>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub series: Vec<SecondReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -34,12 +38,42 @@ pub struct BenchReport {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct ReadReport {
+pub struct LatencyReport {
     pub offered_count: u64,
-    pub failed_count: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub p999_ms: f64,
     pub max_ms: f64,
+}
+
+impl LatencyReport {
+    fn new(latencies: &Latencies) -> Option<Self> {
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|it| latencies.get_quantile_ms(it));
+        let offered_count = latencies.get_count();
+        (offered_count > 0).then_some(Self { offered_count, p50_ms, p99_ms, p999_ms, max_ms })
+    }
+}
+
+impl fmt::Display for LatencyReport {
+    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered_count, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        write!(output, "{offered_count} offered, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms")?;
+        write!(output, ", p99.9 {p999_ms:.1} ms, max {max_ms:.1} ms")
+    }
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ReadReport {
+    #[serde(flatten)]
+    pub latencies: LatencyReport,
+    pub failed_count: u64,
+}
+
+impl ReadReport {
+    fn new(reads: &ReadMeasurement) -> Option<Self> {
+        Some(Self { latencies: LatencyReport::new(&reads.latencies)?, failed_count: reads.failed_count })
+    }
 }
 
 /// One second of the run. The latencies are those of the transfers scheduled in it.
@@ -59,7 +93,7 @@ fn round_to_hundredths(value: f64) -> f64 {
 
 impl BenchReport {
     pub(crate) fn new(measurement: &Measurement) -> Self {
-        let Measurement { counts, latencies, read_latencies, warmup_us, schedule_end_us, .. } = measurement;
+        let Measurement { counts, latencies, warmup_us, schedule_end_us, .. } = measurement;
         let get_seconds = |end_us: u64| end_us.saturating_sub(*warmup_us).max(1) as f64 / 1e6;
         let receipt_count = counts.committed_count + counts.rejected_count + counts.conflict_count;
         let receipt_seconds = get_seconds(measurement.last_receipt_us.max(*schedule_end_us));
@@ -88,13 +122,9 @@ impl BenchReport {
             start_unix_us: measurement.start_unix_us,
             duration_seconds: get_seconds(*schedule_end_us),
             warmup_seconds: *warmup_us as f64 / 1e6,
-            reads: (read_latencies.get_count() > 0).then(|| ReadReport {
-                offered_count: read_latencies.get_count(),
-                failed_count: measurement.failed_read_count,
-                p50_ms: read_latencies.get_quantile_ms(0.5),
-                p99_ms: read_latencies.get_quantile_ms(0.99),
-                max_ms: read_latencies.get_quantile_ms(1.0),
-            }),
+            small_clients: LatencyReport::new(&measurement.small_client_latencies),
+            reads: ReadReport::new(&measurement.reads),
+            lookups: ReadReport::new(&measurement.lookups),
             series: series.collect(),
             stages: StageReport::new(&measurement.stages),
         }
@@ -134,9 +164,13 @@ impl fmt::Display for BenchReport {
         write!(output, "Outcomes  {} committed, {} rejected", counts.committed_count, counts.rejected_count)?;
         write!(output, ", {} conflicts, {} expired", counts.conflict_count, counts.expired_count)?;
         writeln!(output, ", {} unresolved ({} never sent)", counts.unresolved_count, counts.unsent_count)?;
-        if let Some(ReadReport { offered_count, failed_count, p50_ms, p99_ms, max_ms }) = self.reads {
-            write!(output, "Reads     {offered_count} offered, {failed_count} failed")?;
-            writeln!(output, ", p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, max {max_ms:.1} ms")?;
+        if let Some(latencies) = &self.small_clients {
+            writeln!(output, "Small     {latencies}")?;
+        }
+        for (label, reads) in [("Reads", &self.reads), ("Lookups", &self.lookups)] {
+            if let Some(ReadReport { latencies, failed_count }) = reads {
+                writeln!(output, "{label:9} {latencies}, {failed_count} failed")?;
+            }
         }
         write!(output, "Sending   {} clients", counts.client_count)?;
         if let Some(transfers_per_envelope) = self.transfers_per_envelope {

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::iter::Peekable;
+use std::iter::{self, Peekable};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -23,15 +23,15 @@ use crate::recorder::{FinishedRead, FinishedTransfer, Recorder, TransferResult};
 use crate::stages::{StageCollector, StageProfile};
 use crate::target::Target;
 use crate::workload::{
-    Batch, IdSource, Mix, Population, ReadSchedule, Trace, Traffic, TrafficSettings, Workload,
-    generate_reads, load_reads,
+    Batch, IdSource, Mix, Population, ReadKind, ReadSchedule, Trace, TraceSettings, Traffic, TrafficSettings,
+    Workload, generate_lookups, generate_reads, load_reads,
 };
 use crate::{BenchArguments, BenchCommand, BenchReport, LoadOptions};
 
 const DEFAULT_CLIENT_COUNT: u32 = 8;
 const REAL_TRAFFIC_CLIENT_COUNT: u32 = 400;
 const REAL_TRAFFIC_READS_PER_TRANSFER: f64 = 2.0;
-const DEFAULT_MAX_THREADS: usize = 4;
+const DEFAULT_MAX_THREADS: usize = 8;
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(10);
 const HISTORY_ERROR: &str = "cannot write the --history file";
 
@@ -67,9 +67,11 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
         (options.warmup.as_micros() as u64, schedule.transfers.get_duration_us());
     ensure!(warmup_us < schedule_end_us, "the load lasts {schedule_end_us} µs, which must exceed --warmup");
     let client_count = schedule.transfers.get_client_count();
+    let key_indexes =
+        Vec::from_iter((0..client_count).map(|client| schedule.transfers.get_key_index(client)));
 
     let runtime = create_runtime(options)?;
-    let target = runtime.block_on(Target::connect(directory, options, client_count))?;
+    let target = runtime.block_on(Target::connect(directory, options, &key_indexes))?;
     let reader = target.get_reader().filter(|_| !options.no_stages);
     let stage_collector = reader.map(|reader| StageCollector::connect(reader, warmup_us)).transpose()?;
     let history = options.history.as_deref().map(create_file).transpose()?;
@@ -77,9 +79,9 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
     let histogram_file = options.histogram.as_deref().map(create_file).transpose()?;
 
     let (start_time, start_unix_us) = wait_for_start(options.start_at)?;
-    let recorder = Arc::new(Recorder::new(start_time));
+    let recorder = Arc::new(Recorder::new(start_time, options.lookups_per_payment > 0.0));
     let times = Measurement { start_unix_us, warmup_us, schedule_end_us, ..Measurement::default() };
-    let mut collector = Collector::new(times, options.series, history);
+    let mut collector = Collector::new(times, options.series, options.large_clients, history);
     let deadline_us = schedule_end_us.max(schedule.last_read_us) + options.drain_timeout.as_micros() as u64;
     let pacer = Pacer {
         target: &target,
@@ -137,49 +139,70 @@ fn wait_for_start(start_at: Option<SystemTime>) -> Result<(Instant, u64)> {
 /// What is still to be sent.
 struct Schedule {
     transfers: Box<dyn Workload>,
-    reads: Peekable<ReadSchedule>,
+    /// The balance reads and the lookups.
+    reads: [Peekable<ReadSchedule>; 2],
     last_read_us: u64,
 }
 
 impl Schedule {
     fn load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<Self> {
-        let (transfers, mut reads): (Box<dyn Workload>, ReadSchedule) = match (&options.trace, options.rate) {
-            (Some(path), None) => (
-                Box::new(Trace::load(path, options.clients, &options.columns)?),
-                Box::new(std::iter::empty()),
-            ),
-            (None, Some(rate)) => {
-                let mut random = SmallRng::seed_from_u64(options.seed.unwrap_or_else(rand::random));
-                let population =
-                    Arc::new(Population::load(directory, &*directory.load_genesis()?, &mut random)?);
-                let (default_client_count, reads_per_transfer) = match options.real_traffic {
-                    true => (REAL_TRAFFIC_CLIENT_COUNT, REAL_TRAFFIC_READS_PER_TRANSFER),
-                    false => (DEFAULT_CLIENT_COUNT, 0.0),
+        let mut schedule = match (&options.trace, options.rate) {
+            (Some(path), None) => {
+                let settings = TraceSettings {
+                    client_count: options.clients,
+                    shard: options.trace_shard,
+                    start_at: options.start_at,
                 };
-                let settings = TrafficSettings {
-                    rate,
-                    duration_us: options.duration.as_micros() as u64,
-                    client_count: options.clients.unwrap_or(default_client_count) as usize,
-                    is_linked: !options.unlinked,
-                    has_long_payments: options.real_traffic,
-                    retry_share: options.retry_share,
-                };
-                let reads_per_payment = options
-                    .reads_per_payment
-                    .unwrap_or(reads_per_transfer * settings.get_mean_payment_length());
-                let reads = generate_reads(&settings, reads_per_payment, population.clone(), random.random());
-                let traffic = Traffic::new(settings, population, random.random());
-                (Box::new(Mix::new(traffic, options.mix, random.random())), reads)
+                let trace = Mix::new(Trace::load(path, settings, &options.columns)?, options.mix, 0);
+                Self::new(trace, [Box::new(iter::empty()), Box::new(iter::empty())])
             }
+            (None, Some(rate)) => Self::generate(directory, options, rate)?,
             _ => bail!("pass either --rate or --trace"),
         };
-        let mut last_read_us = 0;
         if let Some(path) = &options.reads {
-            let file_reads = load_reads(path, &options.columns)?;
-            last_read_us = file_reads.last().map_or(0, |read| read.at_us);
-            reads = Box::new(file_reads.into_iter());
+            let reads = load_reads(path, options.trace_shard, &options.columns)?;
+            schedule.last_read_us = reads.last().map_or(0, |read| read.at_us);
+            schedule.reads[ReadKind::Balance as usize] =
+                (Box::new(reads.into_iter()) as ReadSchedule).peekable();
         }
-        Ok(Self { transfers, reads: reads.peekable(), last_read_us })
+        Ok(schedule)
+    }
+
+    fn new(transfers: impl Workload + 'static, reads: [ReadSchedule; 2]) -> Self {
+        Self { transfers: Box::new(transfers), reads: reads.map(Iterator::peekable), last_read_us: 0 }
+    }
+
+    fn generate(directory: &ClusterDirectory, options: &LoadOptions, rate: u64) -> Result<Self> {
+        let (default_client_count, reads_per_transfer) = match options.real_traffic {
+            true => (REAL_TRAFFIC_CLIENT_COUNT, REAL_TRAFFIC_READS_PER_TRANSFER),
+            false => (DEFAULT_CLIENT_COUNT, 0.0),
+        };
+        let client_count = options.clients.unwrap_or(default_client_count) as usize;
+        let large_client_count = options.large_clients.unwrap_or(0);
+        ensure!(
+            large_client_count < client_count,
+            "--large-clients is {large_client_count}, but must be below --clients, which is {client_count}"
+        );
+        let settings = TrafficSettings {
+            rate,
+            duration_us: options.duration.as_micros() as u64,
+            client_count,
+            large_client_count,
+            large_share: options.large_share,
+            has_uniform_accounts: options.uniform_accounts,
+            is_linked: !options.unlinked,
+            has_long_payments: options.real_traffic,
+            retry_share: options.retry_share,
+        };
+        let mut random = SmallRng::seed_from_u64(options.seed.unwrap_or_else(rand::random));
+        let population = Arc::new(Population::load(directory, &*directory.load_genesis()?, &mut random)?);
+        let reads_per_payment =
+            options.reads_per_payment.unwrap_or(reads_per_transfer * settings.get_mean_payment_length());
+        let reads = generate_reads(&settings, reads_per_payment, population.clone(), random.random());
+        let traffic =
+            Mix::new(Traffic::new(settings, population, random.random()), options.mix, random.random());
+        let lookups = generate_lookups(&settings, options.lookups_per_payment, random.random());
+        Ok(Self::new(traffic, [reads, lookups]))
     }
 
     /// Paces on other threads and collects on this one. Returns the pacer's delays and the samples' stages.
@@ -195,7 +218,9 @@ impl Schedule {
                 stage_collector.map(|it| scope.spawn(|| it.collect_profile(pacer.recorder, stop_signal)));
             let sender = scope.spawn(|| {
                 let send_delays = thread::scope(|scope| {
-                    scope.spawn(|| pacer.send_reads(&mut self.reads));
+                    for reads in &mut self.reads {
+                        scope.spawn(|| pacer.send_reads(reads));
+                    }
                     pacer.send_transfers(&mut *self.transfers)
                 });
                 pacer.wait_for_outcomes();
@@ -214,16 +239,23 @@ impl Schedule {
 
     /// Counts what was never sent as failed at `finished_us`. Returns the number of such transfers.
     fn record_unsent(mut self, finished_us: u64, collector: &mut Collector) -> io::Result<u64> {
-        for read in self.reads {
-            collector.add_read(FinishedRead { scheduled_us: read.at_us, finished_us, is_answered: false });
+        for read in self.reads.into_iter().flatten() {
+            let kind = read.subject.get_kind();
+            collector.add_read(FinishedRead {
+                kind,
+                scheduled_us: read.at_us,
+                finished_us,
+                is_answered: false,
+            });
         }
         let (mut ids, mut batch, mut unsent_count) =
             (IdSource::new(get_cluster_time_us() / 1000), Batch::default(), 0);
-        while self.transfers.peek_payment().is_some() {
+        while let Some(due) = self.transfers.peek_payment() {
             self.transfers.take_payment(&mut ids, &mut batch);
             batch.operations.clear();
             for ticket in batch.tickets.drain(..) {
                 collector.add_transfer(FinishedTransfer {
+                    client: due.client,
                     ticket,
                     finished_us,
                     result: TransferResult::PENDING,

@@ -7,16 +7,17 @@ mod http_client;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
+use attestlog_types::TransferId;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::LoadOptions;
 use crate::measurement::Counts;
 use crate::recorder::Recorder;
-use crate::workload::{Batch, ScheduledRead};
+use crate::workload::{Batch, ReadKind, ReadSubject, ScheduledRead};
 use direct::DirectTarget;
 use gateway::GatewayTarget;
 
@@ -29,25 +30,46 @@ enum Route {
     Gateway(Arc<GatewayTarget>),
 }
 
+impl Route {
+    async fn read_account(&self, account: u64) -> Result<()> {
+        match self {
+            Self::Direct(target) => target.read_account(account).await,
+            Self::Gateway(target) => target.read_account(account).await,
+        }
+    }
+
+    /// `id` has a receipt, so every other answer is a failure.
+    async fn look_up_transfer(&self, id: TransferId) -> Result<()> {
+        let is_found = match self {
+            Self::Direct(target) => target.is_transfer_found(id).await?,
+            Self::Gateway(target) => target.is_transfer_found(id).await?,
+        };
+        ensure!(is_found, "the lookup of {id} found no outcome, although the transfer has a receipt");
+        Ok(())
+    }
+}
+
 /// Its methods never block. Every transfer passed to it is recorded exactly once: at the latest, as
 /// pending, when the runtime is dropped.
 pub(crate) struct Target {
     route: Route,
     runtime: Handle,
-    read_slots: Arc<Semaphore>,
+    /// By `ReadKind`.
+    read_slots: [Arc<Semaphore>; 2],
     read_slot_count: usize,
 }
 
 /// Records a read as failed unless it was answered, also if its task is dropped.
 struct ReadGuard {
     recorder: Arc<Recorder>,
+    kind: ReadKind,
     scheduled_us: u64,
     is_answered: bool,
 }
 
 impl Drop for ReadGuard {
     fn drop(&mut self) {
-        self.recorder.record_read(self.scheduled_us, self.is_answered);
+        self.recorder.record_read(self.kind, self.scheduled_us, self.is_answered);
     }
 }
 
@@ -56,7 +78,7 @@ impl Target {
     pub async fn connect(
         directory: &ClusterDirectory,
         options: &LoadOptions,
-        client_count: usize,
+        key_indexes: &[usize],
     ) -> Result<Self> {
         let (route, read_slot_count) = if options.gateway {
             (
@@ -65,14 +87,14 @@ impl Target {
             )
         } else {
             (
-                Route::Direct(DirectTarget::connect(directory, options, client_count).await?.into()),
+                Route::Direct(DirectTarget::connect(directory, options, key_indexes).await?.into()),
                 MAX_DIRECT_READS,
             )
         };
         Ok(Self {
             route,
             runtime: Handle::current(),
-            read_slots: Semaphore::new(read_slot_count).into(),
+            read_slots: std::array::from_fn(|_| Semaphore::new(read_slot_count).into()),
             read_slot_count,
         })
     }
@@ -92,26 +114,41 @@ impl Target {
         }
     }
 
-    pub fn can_start_read(&self) -> bool {
-        self.read_slots.available_permits() > 0
+    pub fn can_start_read(&self, read: &ScheduledRead) -> bool {
+        self.read_slots[read.subject.get_kind() as usize].available_permits() > 0
     }
 
     pub fn has_running_reads(&self) -> bool {
-        self.read_slots.available_permits() < self.read_slot_count
+        self.read_slots.iter().any(|slots| slots.available_permits() < self.read_slot_count)
     }
 
-    /// The read fails unless `can_start_read`.
+    /// The read fails unless `can_start_read`. A lookup before the first receipt is skipped.
     pub fn start_read(&self, read: ScheduledRead, recorder: &Arc<Recorder>) {
-        let mut guard =
-            ReadGuard { recorder: recorder.clone(), scheduled_us: read.at_us, is_answered: false };
-        let Ok(slot) = self.read_slots.clone().try_acquire_owned() else { return };
         let route = self.route.clone();
+        match read.subject {
+            ReadSubject::Account(account) => {
+                self.spawn_read(read, recorder, async move { route.read_account(account).await });
+            }
+            ReadSubject::RecentTransfer(random_number) => {
+                if let Some(id) = recorder.select_recent_id(random_number) {
+                    self.spawn_read(read, recorder, async move { route.look_up_transfer(id).await });
+                }
+            }
+        }
+    }
+
+    fn spawn_read(
+        &self,
+        read: ScheduledRead,
+        recorder: &Arc<Recorder>,
+        request: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        let kind = read.subject.get_kind();
+        let mut guard =
+            ReadGuard { recorder: recorder.clone(), kind, scheduled_us: read.at_us, is_answered: false };
+        let Ok(slot) = self.read_slots[kind as usize].clone().try_acquire_owned() else { return };
         self.runtime.spawn(async move {
-            let result = match route {
-                Route::Direct(target) => target.read_account(read.account).await,
-                Route::Gateway(target) => target.read_account(read.account).await,
-            };
-            guard.is_answered = result.map_err(log_first_read_failure).is_ok();
+            guard.is_answered = request.await.map_err(log_first_read_failure).is_ok();
             drop((guard, slot));
         });
     }

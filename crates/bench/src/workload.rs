@@ -2,6 +2,7 @@
 
 mod mix;
 mod population;
+mod reads;
 mod trace;
 mod traffic;
 
@@ -12,8 +13,12 @@ use rand::{Rng, SeedableRng};
 pub(crate) use mix::Mix;
 pub use mix::MixOptions;
 pub(crate) use population::Population;
-pub(crate) use trace::{Trace, load_reads};
-pub(crate) use traffic::{Traffic, TrafficSettings, generate_reads};
+pub(crate) use reads::{
+    ReadKind, ReadSchedule, ReadSubject, ScheduledRead, generate_lookups, generate_reads, load_reads,
+};
+pub use trace::Shard;
+pub(crate) use trace::{Trace, TraceSettings};
+pub(crate) use traffic::{Traffic, TrafficSettings};
 
 pub(crate) const MAX_CLIENTS: u32 = 4096;
 
@@ -67,6 +72,11 @@ pub(crate) struct Due {
 pub(crate) trait Workload: Send {
     fn get_client_count(&self) -> usize;
 
+    /// Returns the index of `client`'s submitter key, from --first-submitter.
+    fn get_key_index(&self, client: usize) -> usize {
+        client
+    }
+
     fn get_duration_us(&self) -> u64;
 
     fn peek_payment(&self) -> Option<Due>;
@@ -74,12 +84,3 @@ pub(crate) trait Workload: Send {
     /// Appends the payment that `peek_payment` announced to `batch`.
     fn take_payment(&mut self, ids: &mut IdSource, batch: &mut Batch);
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct ScheduledRead {
-    pub at_us: u64,
-    pub account: u64,
-}
-
-/// Reads in order of time.
-pub(crate) type ReadSchedule = Box<dyn Iterator<Item = ScheduledRead> + Send>;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_client::{Outcome, Reader, Receipt, Submitter, SubmitterConfig};
+use attestlog_client::{LookupResult, Outcome, Reader, Receipt, Submitter, SubmitterConfig};
 use attestlog_config::ClusterDirectory;
-use attestlog_types::{Genesis, SigningKey};
+use attestlog_types::{Genesis, SigningKey, TransferId};
 use tokio::time::{Instant, timeout_at};
 
 use super::CONNECT_TIMEOUT;
@@ -28,7 +28,7 @@ impl DirectTarget {
     pub async fn connect(
         directory: &ClusterDirectory,
         options: &LoadOptions,
-        client_count: usize,
+        key_indexes: &[usize],
     ) -> Result<Self> {
         let reader = Reader::from_directory(directory)?;
         let config = SubmitterConfig {
@@ -40,11 +40,12 @@ impl DirectTarget {
             traces_envelopes: !options.no_stages,
             ..SubmitterConfig::default()
         };
+        let key_count = key_indexes.iter().max().map_or(1, |index| index + 1);
         let keys =
-            load_signing_keys(directory, reader.get_genesis(), options.first_submitter.into(), client_count)?;
-        let mut submitters = Vec::with_capacity(client_count);
-        for (client, key) in (0..client_count).zip(keys.into_iter().cycle()) {
-            let submitter = Submitter::start(&reader, key, config).await;
+            load_signing_keys(directory, reader.get_genesis(), options.first_submitter.into(), key_count)?;
+        let mut submitters = Vec::with_capacity(key_indexes.len());
+        for client in key_indexes {
+            let submitter = Submitter::start(&reader, keys[client % keys.len()].clone(), config).await;
             submitters.push(submitter.with_context(|| format!("cannot start client {client}"))?);
         }
         let deadline = Instant::now() + CONNECT_TIMEOUT;
@@ -75,6 +76,10 @@ impl DirectTarget {
 
     pub async fn read_account(&self, account: u64) -> Result<()> {
         Ok(self.reader.read_account(account).await.map(drop)?)
+    }
+
+    pub async fn is_transfer_found(&self, id: TransferId) -> Result<bool> {
+        Ok(matches!(self.reader.lookup_id(id).await?, LookupResult::Found(_)))
     }
 
     pub fn get_counts(&self) -> Counts {

@@ -233,6 +233,13 @@ impl GatewayTarget {
         }
     }
 
+    pub async fn is_transfer_found(&self, id: TransferId) -> Result<bool> {
+        match self.client.send_request(&format!("/v1/transfers/{id}"), None).await? {
+            (StatusCode::OK, body) => Ok(serde_json::from_slice::<ResultReply>(&body)?.status.has_receipt()),
+            (status, body) => Err(describe_refusal(status, &body)),
+        }
+    }
+
     pub fn get_counts(&self) -> Counts {
         *self.counts.lock()
     }

@@ -22,7 +22,7 @@ const HOLD_AMOUNT: u64 = 1;
 #[command(next_help_heading = "Generated traffic")]
 pub struct MixOptions {
     /// Give every linked group an idempotency key.
-    #[arg(long, conflicts_with = "trace")]
+    #[arg(long, help_heading = "Sending")]
     pub keys: bool,
     /// The share of payments, from 0 to 1, that open a hold.
     #[arg(long, default_value = "0", value_parser = parse_number::<1>, conflicts_with_all = ["trace", "retry_share"])]
@@ -89,6 +89,10 @@ impl<W> Mix<W> {
 impl<W: Workload> Workload for Mix<W> {
     fn get_client_count(&self) -> usize {
         self.payments.get_client_count()
+    }
+
+    fn get_key_index(&self, client: usize) -> usize {
+        self.payments.get_key_index(client)
     }
 
     fn get_duration_us(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! The accounts that generated traffic uses, ranked by how busy they are.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use attestlog_config::ClusterDirectory;
@@ -81,22 +82,30 @@ impl Population {
     }
 }
 
-/// Draws ranks with probability close to 1/rank, which is Zipf's law with exponent 1.
-#[derive(Clone, Copy)]
-pub(crate) struct ZipfRanks {
-    first_rank: u64,
-    count: u64,
-    log_limit: f64,
+#[derive(Clone)]
+pub(crate) enum RankDistribution {
+    Uniform(Range<u64>),
+    /// A rank's probability is close to 1/rank, which is Zipf's law with exponent 1.
+    Zipf {
+        first_rank: u64,
+        count: u64,
+        log_limit: f64,
+    },
 }
 
-impl ZipfRanks {
-    pub fn new(ranks: std::ops::Range<u64>) -> Self {
+impl RankDistribution {
+    pub fn new_zipf(ranks: Range<u64>) -> Self {
         let count = ranks.end - ranks.start;
-        Self { first_rank: ranks.start, count, log_limit: (count as f64 + 1.0).ln() }
+        Self::Zipf { first_rank: ranks.start, count, log_limit: (count as f64 + 1.0).ln() }
     }
 
     pub fn draw_rank(&self, random: &mut impl Rng) -> u64 {
-        let position = (random.random::<f64>() * self.log_limit).exp() as u64;
-        self.first_rank + position.min(self.count) - 1
+        match *self {
+            Self::Uniform(ref ranks) => random.random_range(ranks.clone()),
+            Self::Zipf { first_rank, count, log_limit } => {
+                let position = (random.random::<f64>() * log_limit).exp() as u64;
+                first_rank + position.min(count) - 1
+            }
+        }
     }
 }

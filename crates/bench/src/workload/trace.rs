@@ -1,19 +1,60 @@
 //! Transfers and reads from CSV files.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::path::Path;
+use std::str::FromStr;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::csv_input::{Column, ColumnArguments, CsvReader, Row};
-use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
+use attestlog_types::{Domain, MAX_ENVELOPE_OPERATIONS, Operation, TransferId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
-use super::{Batch, Due, IdSource, MAX_CLIENTS, ScheduledRead, Workload};
+use super::{Batch, Due, IdSource, MAX_CLIENTS, Workload};
 use crate::arguments::MAX_DURATION;
+
+const SHARED_ID_DOMAIN: Domain = Domain::new("attestlog/bench/shared-id");
+
+/// The clients with `client mod count = index`.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    index: u64,
+    count: u64,
+}
+
+impl Shard {
+    pub(super) fn contains(self, client: u64) -> bool {
+        client % self.count == self.index
+    }
+}
+
+impl FromStr for Shard {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse_parts = |(index, count): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, count: count.parse().ok()? })
+        };
+        let shard = text.split_once('/').and_then(parse_parts).filter(|shard| shard.index < shard.count);
+        shard.ok_or("expected I/N with integers 0 <= I < N, such as 0/4")
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TraceSettings {
+    /// Row clients are taken modulo it.
+    pub client_count: Option<u32>,
+    pub shard: Option<Shard>,
+    /// The start that all shards have in common.
+    pub start_at: Option<SystemTime>,
+}
 
 struct TraceRow {
     at_us: u64,
     client: usize,
+    is_in_shard: bool,
     debit: u64,
     credit: u64,
     amount: u64,
@@ -24,22 +65,23 @@ struct TraceRow {
 
 pub(crate) struct Trace {
     rows: Vec<TraceRow>,
-    /// The unsent linked groups with their rows, latest first.
+    /// The shard's unsent linked groups with their rows, latest first. Their clients are indexes into `key_indexes`.
     groups: Vec<(Due, Range<usize>)>,
-    /// The id of each row that is retried, once it has been sent.
+    /// The id of each row that is retried, once it is known.
     retried_ids: HashMap<usize, Option<TransferId>>,
-    client_count: usize,
+    /// The row clients that this process runs, in ascending order.
+    key_indexes: Vec<usize>,
+    /// Of the whole trace, so that the shards' rates add up.
     duration_us: u64,
 }
 
 impl Trace {
-    /// With a `client_count`, row clients are taken modulo it.
-    pub fn load(path: &Path, client_count: Option<u32>, columns: &ColumnArguments) -> Result<Self> {
-        let rows = read_rows(path, client_count, columns)?;
+    pub fn load(path: &Path, settings: TraceSettings, columns: &ColumnArguments) -> Result<Self> {
+        let mut rows = read_rows(path, settings, columns)?;
         let Some(last_row) = rows.last() else { bail!("{} holds no transfers", path.display()) };
         ensure!(!last_row.linked, "{}: the last row is linked, but no row follows it", path.display());
-        let (mut groups, mut end) = (Vec::new(), 0);
-        for group in rows.split_inclusive(|row| !row.linked) {
+        let (mut groups, mut end, mut duration_us) = (Vec::new(), 0, 0);
+        for group in rows.split_inclusive_mut(|row| !row.linked) {
             ensure!(
                 group.len() <= MAX_ENVELOPE_OPERATIONS,
                 "{}: the linked group at row index {end} has {} rows, over {MAX_ENVELOPE_OPERATIONS}",
@@ -47,23 +89,52 @@ impl Trace {
                 group.len()
             );
             let at_us = group.iter().map(|row| row.at_us).max().unwrap_or(0);
-            groups.push((Due { at_us, client: group[0].client }, end..end + group.len()));
+            let TraceRow { client, is_in_shard, .. } = group[0];
+            group.iter_mut().for_each(|row| row.is_in_shard = is_in_shard);
+            groups.extend(is_in_shard.then_some((Due { at_us, client }, end..end + group.len())));
             end += group.len();
+            duration_us = duration_us.max(at_us + 1);
         }
         groups.sort_by_key(|(due, _)| due.at_us);
         groups.reverse();
-        let retries = rows.iter().enumerate().filter(|(index, row)| row.original_row != *index);
-        Ok(Self {
-            retried_ids: retries.map(|(_, row)| (row.original_row, None)).collect(),
-            client_count: rows.iter().map(|row| row.client + 1).max().unwrap_or(1),
-            duration_us: groups[0].0.at_us + 1,
-            rows,
-            groups,
-        })
+        let key_indexes = match settings.shard {
+            Some(_) => Vec::from_iter(BTreeSet::from_iter(groups.iter().map(|(due, _)| due.client))),
+            None => Vec::from_iter(0..=rows.iter().map(|row| row.client).max().unwrap_or(0)),
+        };
+        for (due, _) in &mut groups {
+            due.client = key_indexes.partition_point(|client| *client < due.client);
+        }
+        let retried_ids =
+            list_retried_ids(&rows, settings.start_at).with_context(|| path.display().to_string())?;
+        Ok(Self { rows, groups, retried_ids, key_indexes, duration_us })
     }
 }
 
-fn read_rows(path: &Path, client_count: Option<u32>, columns: &ColumnArguments) -> Result<Vec<TraceRow>> {
+/// An id that several shards send cannot be drawn when it is sent. Each derives it from `start_at` and the original row.
+fn list_retried_ids(
+    rows: &[TraceRow],
+    start_at: Option<SystemTime>,
+) -> Result<HashMap<usize, Option<TransferId>>> {
+    let mut ids = HashMap::new();
+    for (index, row) in rows.iter().enumerate().filter(|(index, row)| row.original_row != *index) {
+        let (id, original) = (ids.entry(row.original_row).or_default(), &rows[row.original_row]);
+        if row.is_in_shard != original.is_in_shard {
+            let start_at = start_at.with_context(|| {
+                format!(
+                    "row index {index} retries row index {} of another shard; give every shard the same --start-at",
+                    row.original_row
+                )
+            })?;
+            let time_us = start_at.duration_since(UNIX_EPOCH)?.as_micros() as u64 + original.at_us;
+            let fields = [time_us, row.original_row as u64, original.debit, original.credit, original.amount];
+            let hash = SHARED_ID_DOMAIN.hash_bytes(fields.map(u64::to_le_bytes).as_flattened());
+            *id = Some(TransferId::new(time_us / 1000, SmallRng::from_seed(hash.0).random()));
+        }
+    }
+    Ok(ids)
+}
+
+fn read_rows(path: &Path, settings: TraceSettings, columns: &ColumnArguments) -> Result<Vec<TraceRow>> {
     let mut reader = CsvReader::open(path, &["at_us", "debit", "credit", "amount"])?;
     let [at_us, client, debit, credit, amount, linked, retry_of] = reader
         .find_columns(["at_us", "client", "debit", "credit", "amount", "linked", "retry_of"], columns)?;
@@ -78,13 +149,16 @@ fn read_rows(path: &Path, client_count: Option<u32>, columns: &ColumnArguments) 
             },
         };
         let client_index = row.parse_optional_u64(client)?.unwrap_or(0);
-        let client_index = client_count.map_or(client_index, |count| client_index % u64::from(count));
+        let is_in_shard = settings.shard.is_none_or(|shard| shard.contains(client_index));
+        let client_index =
+            settings.client_count.map_or(client_index, |count| client_index % u64::from(count));
         if client_index >= MAX_CLIENTS.into() {
             return Err(row.make_error(client, format_args!("is not below {MAX_CLIENTS}; pass --clients")));
         }
         rows.push(TraceRow {
             at_us: parse_time_us(&row, at_us)?,
             client: client_index as usize,
+            is_in_shard,
             debit: row.parse_u64(debit)?,
             credit: row.parse_u64(credit)?,
             amount: row.parse_u64(amount)?,
@@ -95,7 +169,7 @@ fn read_rows(path: &Path, client_count: Option<u32>, columns: &ColumnArguments) 
     Ok(rows)
 }
 
-fn parse_time_us(row: &Row, column: Column) -> Result<u64> {
+pub(super) fn parse_time_us(row: &Row, column: Column) -> Result<u64> {
     let time_us = row.parse_u64(column)?;
     if u128::from(time_us) > MAX_DURATION.as_micros() {
         let limit = humantime::format_duration(MAX_DURATION);
@@ -106,7 +180,11 @@ fn parse_time_us(row: &Row, column: Column) -> Result<u64> {
 
 impl Workload for Trace {
     fn get_client_count(&self) -> usize {
-        self.client_count
+        self.key_indexes.len()
+    }
+
+    fn get_key_index(&self, client: usize) -> usize {
+        self.key_indexes[client]
     }
 
     fn get_duration_us(&self) -> u64 {
@@ -133,37 +211,65 @@ impl Workload for Trace {
     }
 }
 
-/// All reads share one verifying reader, so the `client` column has no effect.
-pub(crate) fn load_reads(path: &Path, columns: &ColumnArguments) -> Result<Vec<ScheduledRead>> {
-    let mut reader = CsvReader::open(path, &["at_us", "account"])?;
-    let [at_us, _, account] = reader.find_columns(["at_us", "client", "account"], columns)?;
-    let mut reads = Vec::new();
-    while let Some(row) = reader.read_row()? {
-        reads.push(ScheduledRead { at_us: parse_time_us(&row, at_us)?, account: row.parse_u64(account)? });
-    }
-    reads.sort_by_key(|read| read.at_us);
-    Ok(reads)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn load_trace(rows: &str, client_count: Option<u32>) -> Result<Trace> {
+    fn load_trace(rows: &str, settings: TraceSettings) -> Result<Trace> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, format!("at_us,client,debit,credit,amount,linked,retry_of\n{rows}"))?;
-        Trace::load(file.path(), client_count, &ColumnArguments::default())
+        Trace::load(file.path(), settings, &ColumnArguments::default())
+    }
+
+    fn take_all_payments(trace: &mut Trace) -> Batch {
+        let (mut ids, mut batch) = (IdSource::new(0), Batch::default());
+        while trace.peek_payment().is_some() {
+            trace.take_payment(&mut ids, &mut batch);
+        }
+        batch
+    }
+
+    #[test]
+    fn shards_partition_the_groups_and_agree_on_an_id_that_two_of_them_send() {
+        // Rows 1 and 2 are a group of client 4. Row 3 retries row 0 from another shard, and row 5 retries row 4.
+        let rows =
+            "0,0,1,2,5,0,\n10,4,1,2,6,1,\n20,3,1,3,7,0,\n30,1,1,2,5,0,0\n40,3,1,2,8,0,\n50,3,1,2,8,0,4\n";
+        let load_shard = |shard: &str, start_at| {
+            load_trace(rows, TraceSettings { shard: shard.parse().ok(), start_at, client_count: None })
+        };
+        let start_at = Some(UNIX_EPOCH + std::time::Duration::from_secs(100));
+        let [mut first, mut second, empty] =
+            ["0/3", "1/3", "2/3"].map(|it| load_shard(it, start_at).unwrap());
+        assert_eq!(
+            [&first.key_indexes[..], &second.key_indexes, &empty.key_indexes],
+            [&[0, 3][..], &[1, 4], &[]]
+        );
+        assert_eq!((second.peek_payment(), second.duration_us), (Some(Due { at_us: 20, client: 1 }), 51));
+        let [first, second] = [&mut first, &mut second].map(|trace| take_all_payments(trace).tickets);
+        assert_eq!(
+            [&first, &second].map(|it| Vec::from_iter(it.iter().map(|it| it.row))),
+            [[0, 4, 5], [1, 2, 3]]
+        );
+        assert_eq!(
+            (first[0].id, first[0].id.get_time_ms(), first[1].id),
+            (second[2].id, 100_000, first[2].id)
+        );
+
+        let message = format!("{:#}", load_shard("1/3", None).err().unwrap());
+        assert!(
+            message.contains("row index 3 retries row index 0") && message.contains("--start-at"),
+            "{message}"
+        );
+        assert!(["3/3", "0/0", "1", "-1/2"].iter().all(|text| text.parse::<Shard>().is_err()));
     }
 
     #[test]
     fn groups_are_sent_whole_in_order_of_time_and_retries_reuse_the_id() {
         let rows = "30,0,1,2,5,0,\n10,4,1,2,6,1,\n20,4,1,3,7,0,\n40,1,1,2,5,0,0\n50,1,1,2,9,0,3\n";
-        let mut trace = load_trace(rows, Some(3)).unwrap();
+        let mut trace =
+            load_trace(rows, TraceSettings { client_count: Some(3), ..TraceSettings::default() }).unwrap();
         assert_eq!(trace.peek_payment(), Some(Due { at_us: 20, client: 1 }));
-        let (mut ids, mut batch) = (IdSource::new(0), Batch::default());
-        while trace.peek_payment().is_some() {
-            trace.take_payment(&mut ids, &mut batch);
-        }
+        let batch = take_all_payments(&mut trace);
         let sent: Vec<_> = batch.tickets.iter().map(|ticket| (ticket.row, ticket.scheduled_us)).collect();
         assert_eq!(sent, [(1, 10), (2, 20), (0, 30), (3, 40), (4, 50)]);
         let [first, second, original, retry, changed_retry] = batch.operations[..] else { panic!() };
@@ -183,7 +289,7 @@ mod tests {
             ("0,9999,1,2,5,0,\n", "--clients"),
             ("1798761600000000,0,1,2,5,0,\n", "after the start"),
         ] {
-            let message = format!("{:#}", load_trace(rows, None).err().unwrap());
+            let message = format!("{:#}", load_trace(rows, TraceSettings::default()).err().unwrap());
             assert!(message.contains(expected), "{message}");
         }
     }

@@ -1,13 +1,14 @@
 //! Generated traffic with the shape of a wallet operator's. `docs/bench.md` lists its properties.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::Operation;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::population::{Population, ZipfRanks};
-use super::{Batch, Due, IdSource, ReadSchedule, ScheduledRead, Workload};
+use super::population::{Population, RankDistribution};
+use super::{Batch, Due, IdSource, Workload};
 
 /// Rank 0 is the fee account and the following ranks are merchants. Together they are the collectors.
 const FEE_RANK: u64 = 0;
@@ -46,6 +47,11 @@ pub(crate) struct TrafficSettings {
     pub rate: u64,
     pub duration_us: u64,
     pub client_count: usize,
+    /// The first clients. It is below `client_count`.
+    pub large_client_count: usize,
+    /// Their share of the ordinary payments.
+    pub large_share: f64,
+    pub has_uniform_accounts: bool,
     pub is_linked: bool,
     /// Payments have 1 to 5 transfers instead of 1 or 2.
     pub has_long_payments: bool,
@@ -53,6 +59,13 @@ pub(crate) struct TrafficSettings {
 }
 
 impl TrafficSettings {
+    pub fn create_distribution(&self, ranks: Range<u64>) -> RankDistribution {
+        match self.has_uniform_accounts {
+            true => RankDistribution::Uniform(ranks),
+            false => RankDistribution::new_zipf(ranks),
+        }
+    }
+
     pub fn get_mean_payment_length(&self) -> f64 {
         1.0 + if self.has_long_payments { SURCHARGES.len() as f64 / 2.0 } else { FEE_SHARE }
     }
@@ -120,8 +133,8 @@ pub(crate) struct Traffic {
     next_salary: Option<Due>,
     next_row: u64,
     collector_count: u64,
-    wallets: ZipfRanks,
-    merchants: ZipfRanks,
+    wallets: RankDistribution,
+    merchants: RankDistribution,
     max_amount: u64,
     /// By rank: credits minus debits in this run, assuming that all valid transfers commit.
     net_flows: Vec<i128>,
@@ -144,8 +157,8 @@ impl Traffic {
             next_salary: None,
             next_row: 0,
             collector_count,
-            wallets: ZipfRanks::new(collector_count..account_count),
-            merchants: ZipfRanks::new(FEE_RANK + 1..collector_count),
+            wallets: settings.create_distribution(collector_count..account_count),
+            merchants: RankDistribution::new_zipf(FEE_RANK + 1..collector_count),
             max_amount: (population.low_balance / 5000).max(1),
             net_flows: vec![0; TRACKED_RANK_COUNT.min(account_count) as usize],
             settlement_threshold: (population.low_balance / 50).max(10).into(),
@@ -159,7 +172,10 @@ impl Traffic {
     }
 
     fn schedule_ordinary(&mut self) {
-        let client = self.random.random_range(0..self.settings.client_count);
+        let TrafficSettings { client_count, large_client_count, large_share, .. } = self.settings;
+        let is_large = large_client_count > 0 && self.random.random_bool(large_share);
+        let clients = if is_large { 0..large_client_count } else { large_client_count..client_count };
+        let client = self.random.random_range(clients);
         self.next_ordinary =
             self.schedule.draw_ordinary_time_us(&mut self.random).map(|at_us| Due { at_us, client });
     }
@@ -173,7 +189,7 @@ impl Traffic {
     fn create_salary(&mut self, ids: &mut IdSource) -> Payment {
         let employee = self.random.random_range(self.collector_count..self.population.get_count());
         let amount = self.random.random_range(1..=self.max_amount);
-        let employer = self.find_richest_collector();
+        let employer = self.draw_counterparty(employee, |it| it.find_richest_collector());
         create_single_payment(self.create_transfer(ids, employer, employee, amount, TypeCode::Salary))
     }
 
@@ -227,11 +243,10 @@ impl Traffic {
         let are_surcharges_rejected = amount == OVERDRAFT_AMOUNT || (has_unknown_payee && transfer.linked);
         let mut payment = create_single_payment(transfer);
         for (index, &code) in SURCHARGES[..surcharge_count].iter().enumerate() {
-            let collector = if matches!(code, TypeCode::Fee) {
-                FEE_RANK
-            } else {
-                self.merchants.draw_rank(&mut self.random)
-            };
+            let collector = self.draw_counterparty(payer, |it| match code {
+                TypeCode::Fee => FEE_RANK,
+                _ => it.merchants.draw_rank(&mut it.random),
+            });
             let surcharge = self.create_transfer(ids, payer, collector, amount.div_ceil(100), code);
             if are_surcharges_rejected {
                 self.track_flow(collector, payer, surcharge.amount);
@@ -249,7 +264,16 @@ impl Traffic {
                 return (payee, TypeCode::PersonToPerson);
             }
         }
-        (self.merchants.draw_rank(&mut self.random), TypeCode::Purchase)
+        (self.draw_counterparty(payer, |it| it.merchants.draw_rank(&mut it.random)), TypeCode::Purchase)
+    }
+
+    /// Returns a collector, or with uniform accounts any wallet other than `wallet`.
+    fn draw_counterparty(&mut self, wallet: u64, draw_collector: impl FnOnce(&mut Self) -> u64) -> u64 {
+        if !self.settings.has_uniform_accounts {
+            return draw_collector(self);
+        }
+        let rank = self.random.random_range(self.collector_count..self.population.get_count() - 1);
+        rank + u64::from(rank >= wallet)
     }
 
     /// Returns a busy wallet to its opening balance, so that the share of rejections does not drift.
@@ -329,22 +353,6 @@ impl Workload for Traffic {
             self.schedule_ordinary();
         }
     }
-}
-
-/// Returns `reads_per_payment` balance reads for each payment of `settings`, of Zipf-distributed accounts.
-pub(crate) fn generate_reads(
-    settings: &TrafficSettings,
-    reads_per_payment: f64,
-    population: Arc<Population>,
-    seed: u64,
-) -> ReadSchedule {
-    let mut random = SmallRng::seed_from_u64(seed);
-    let accounts = ZipfRanks::new(0..population.get_count());
-    let reads_per_us = reads_per_payment * settings.rate as f64 / settings.get_mean_payment_length() / 1e6;
-    Box::new((0..(reads_per_us * settings.duration_us as f64) as u64).map(move |index| ScheduledRead {
-        at_us: ((index as f64 + random.random::<f64>()) / reads_per_us) as u64,
-        account: population.get_account_id(accounts.draw_rank(&mut random)),
-    }))
 }
 
 #[cfg(test)]

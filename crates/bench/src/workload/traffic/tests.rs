@@ -9,6 +9,9 @@ const SETTINGS: TrafficSettings = TrafficSettings {
     rate: 50_000,
     duration_us: 10_000_000,
     client_count: 8,
+    large_client_count: 0,
+    large_share: 0.8,
+    has_uniform_accounts: false,
     is_linked: true,
     has_long_payments: false,
     retry_share: 0.0,
@@ -18,11 +21,15 @@ fn iter_account_ids(count: u64) -> impl Iterator<Item = u64> {
     (0..count).map(|index| 1000 + 7 * index)
 }
 
-fn generate_batch(settings: TrafficSettings, account_count: u64, seed: u64) -> Batch {
+fn create_traffic(settings: TrafficSettings, account_count: u64, seed: u64) -> Traffic {
     let accounts = iter_account_ids(account_count)
         .map(|id| Ok(Account::new(id, Currency::TEST, AccountKind::Wallet, OPENING_BALANCE.into())));
     let population = Population::from_accounts(accounts, &mut SmallRng::seed_from_u64(seed)).unwrap();
-    let mut traffic = Traffic::new(settings, Arc::new(population), seed);
+    Traffic::new(settings, Arc::new(population), seed)
+}
+
+fn generate_batch(settings: TrafficSettings, account_count: u64, seed: u64) -> Batch {
+    let mut traffic = create_traffic(settings, account_count, seed);
     let (mut ids, mut batch) = (IdSource::new(0), Batch::default());
     while traffic.peek_payment().is_some() {
         traffic.take_payment(&mut ids, &mut batch);
@@ -109,4 +116,34 @@ fn retries_repeat_earlier_transfers_exactly() {
     assert_eq!(operations.iter().collect::<HashSet<_>>().len(), distinct_ids.len());
     let retry_share = 1.0 - distinct_ids.len() as f64 / operations.len() as f64;
     assert!((0.26..0.32).contains(&retry_share), "retry share {retry_share}");
+}
+
+#[test]
+fn large_clients_send_their_share_and_the_others_the_rest() {
+    let settings = TrafficSettings { rate: 5000, large_client_count: 2, ..SETTINGS };
+    let (mut traffic, mut ids, mut clients) =
+        (create_traffic(settings, 1000, 5), IdSource::new(0), Vec::new());
+    while let Some(due) = traffic.peek_payment() {
+        clients.push(due.client);
+        traffic.take_payment(&mut ids, &mut Batch::default());
+    }
+    for client in 0..settings.client_count {
+        let share = compute_share(&clients, |it| *it == client);
+        let expected_shares = if client < 2 { 0.38..0.42 } else { 0.025..0.04 };
+        assert!(expected_shares.contains(&share), "client {client} has the share {share}");
+    }
+}
+
+#[test]
+fn uniform_accounts_have_no_busy_account_and_the_same_share_of_rejections() {
+    let settings = TrafficSettings { has_uniform_accounts: true, has_long_payments: true, ..SETTINGS };
+    let operations = generate_batch(settings, 100_000, 6).operations;
+    let mut use_counts = HashMap::<u64, u32>::new();
+    for account in operations.iter().flat_map(|transfer| [transfer.debit, transfer.credit]) {
+        *use_counts.entry(account).or_default() += 1;
+    }
+    let max_use_count = use_counts.into_values().max().unwrap();
+    assert!(max_use_count < 60, "an account is used {max_use_count} times, and the mean is 10");
+    let rejected_share = compute_share(&simulate_ledger(&operations, 100_000), |is_rejected| *is_rejected);
+    assert!((0.09..0.11).contains(&rejected_share), "rejected share {rejected_share}");
 }
