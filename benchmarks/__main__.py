@@ -46,6 +46,8 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--base-port", type=int, default=7400, help="the first of 14 + 3 x verifiers ports (%(default)s)")
     run.add_argument("--start-timeout", type=float, default=120, help="seconds until nodes are ready (%(default)s)")
     run.add_argument("--connect-seconds", type=int, default=3, help="the time for bench to connect (%(default)s)")
+    run.add_argument("--perf", type=Path, metavar="PATH", help="write profile.txt for each run with this perf binary")
+    run.add_argument("--audit", action="store_true", help="compare the nodes and replay the log after each run")
     for command in (run, summarize):
         command.add_argument("--details", action="store_true", help="also print where the time goes")
     return parser
@@ -98,6 +100,8 @@ def measure_variants(arguments: argparse.Namespace) -> list[Record]:
             output_directory=arguments.output,
             start_timeout=arguments.start_timeout,
             connect_seconds=arguments.connect_seconds,
+            perf=arguments.perf,
+            audits_log=arguments.audit,
             barrier=barrier,
         )
         seed, genesis_time = barrier.broadcast_value([secrets.token_hex(), int(time.time()) - 60])

@@ -12,15 +12,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .agreement import check_agreement, replay_log
 from .barrier import Barrier
 from .blocks import describe_blocks
 from .faults import apply_fault, sleep_until
 from .plan import WARMUP_SECONDS, Load, Node
+from .samples import MAX_PROFILE_SECONDS, describe_samples, record_samples
 from .servers import Server, Variant, format_hosts_file
 from .usage import compute_rates, read_machine_counters, read_peak_mebibytes, read_process_counters
 
 DRAIN_SECONDS = 10
 REPORT_SECONDS = 10
+PERF_START_SECONDS = 0.5
+BENCH_EXIT_MARGIN_SECONDS = 0.2
 # docs/bench.md describes its fields.
 Record = dict[str, Any]
 
@@ -35,6 +39,8 @@ class Machine:
     output_directory: Path
     start_timeout: float
     connect_seconds: int
+    perf: Path | None
+    audits_log: bool
     barrier: Barrier
 
     def create_templates(self, variants: list[Variant], account_count: int, seed: str, genesis_time: int) -> None:
@@ -77,6 +83,11 @@ class Machine:
                 record |= run.merge_results(results)
             # The nodes run until the coordinator has read their traces.
             self.barrier.broadcast_value(None)
+            if self.audits_log:
+                node_servers = [server for server in servers if server.name != "gateway"]
+                errors = check_agreement(node_servers, self.barrier, time.monotonic() + self.start_timeout)
+                record["audit"], replay_errors = replay_log(node_servers, variant, directory, self.barrier)
+                record["errors"] = record.get("errors", []) + errors + replay_errors
         return record
 
     def list_http_ports(self, load: Load) -> dict[str, int]:
@@ -95,25 +106,37 @@ class Run:
 
     def measure_machine(self, servers: list[Server]) -> Record:
         load_indexes = [index for index, host in enumerate(self.machine.load_hosts) if host == self.machine.host]
-        with ThreadPoolExecutor(len(servers) + len(load_indexes)) as pool:
+        with ThreadPoolExecutor(len(servers) + len(load_indexes) + 1) as pool:
+            profile = pool.submit(self.record_profile)
             benches = pool.map(self.run_bench, load_indexes)
             faults = pool.map(lambda it: apply_fault(self.load, self.start_time, it, self.machine.nodes), servers)
             machine_usage, nodes = self.measure_usage(servers)
             for server, was_affected in zip(servers, faults, strict=True):
                 nodes[server.name]["had_fault"] = was_affected
             outputs = list(benches)
+        if self.machine.perf:
+            text = describe_samples(self.machine.perf, self.directory / "perf.data", profile.result())
+            (self.output_directory / "profile.txt").write_text(text)
         for server in servers:
             (self.output_directory / f"{server.name}.metrics").write_text(server.request_text("/metrics"))
         errors = [server.find_exit_error() for server in servers] + [output.get("error") for output in outputs]
         return {
             "nodes": nodes,
             "generators": [
-                {"host": self.machine.host, "machine": machine_usage, "latencies": output.get("latencies", {})}
+                {"host": self.machine.host, "machine": machine_usage} | output.get("generator", {})
                 for output in outputs
             ],
             "histograms": [output["histogram"] for output in outputs if "histogram" in output],
             "errors": [error for error in errors if error],
         }
+
+    def record_profile(self) -> int:
+        """Samples the last seconds of the load, and returns their count."""
+        seconds = min(MAX_PROFILE_SECONDS, self.load.seconds - WARMUP_SECONDS)
+        if self.machine.perf:
+            sleep_until(self.start_time + self.load.seconds - seconds - PERF_START_SECONDS)
+            record_samples(self.machine.perf, self.directory / "perf.data", seconds)
+        return seconds
 
     def measure_usage(self, servers: list[Server]) -> tuple[dict[str, float], dict[str, Record]]:
         """Returns the machine's rates and each server's, from the end of the warm-up to the end of the load."""
@@ -140,24 +163,37 @@ class Run:
         return machine_usage, nodes
 
     def run_bench(self, load_index: int) -> Record:
-        load, generator_count = self.load, len(self.machine.load_hosts)
-        path, client_count = self.directory / f"histogram-{load_index}.json", load.client_count // generator_count
+        load, path = self.load, self.directory / f"histogram-{load_index}.json"
         options: list[object] = ["--dir", self.directory, "--histogram", path, "--series", "--json"]
-        options += ["--start-at", self.start_time, "--rate", load.rate // generator_count]
+        options += ["--start-at", self.start_time, *load.list_host_options(load_index, len(self.machine.load_hosts))]
         options += [f"--duration={load.seconds}s", f"--warmup={WARMUP_SECONDS}s", f"--drain-timeout={DRAIN_SECONDS}s"]
-        if not load.uses_gateway:
-            options += ["--clients", client_count, "--first-submitter", load_index * client_count]
-        command = [str(self.variant.binary), "bench", *map(str, options), *load.bench_options]
-        timeout = self.start_time + load.seconds + DRAIN_SECONDS + REPORT_SECONDS - time.time()
-        log_path = self.output_directory / f"bench-{load_index}.log"
+        command = [str(self.variant.binary), "bench", *map(str, options)]
+        log_path, report_path = (self.output_directory / f"bench-{load_index}.{suffix}" for suffix in ("log", "json"))
+        with log_path.open("w") as log, report_path.open("w") as output:
+            process = subprocess.Popen(command, stdout=output, stderr=log)
         try:
-            with log_path.open("w") as log:
-                report = json.loads(subprocess.check_output(command, stderr=log, timeout=timeout))
-        except subprocess.SubprocessError as error:
-            return {"error": f"bench on {self.machine.host}: {type(error).__name__}: {log_path.read_text()[-300:]}"}
-        latencies = {key: report[key] for key in ("p50_ms", "p99_ms")}
+            usage = self.measure_bench(process)
+            process.wait(self.start_time + load.seconds + DRAIN_SECONDS + REPORT_SECONDS - time.time())
+        except subprocess.TimeoutExpired:
+            return {"error": f"bench on {self.machine.host} did not end: {log_path.read_text()[-300:]}"}
+        finally:
+            process.kill()
+            process.wait()
+        if process.returncode != 0:
+            return {"error": f"bench on {self.machine.host} failed: {log_path.read_text()[-300:]}"}
+        report = json.loads(report_path.read_text())
+        latencies = {key: report[key] for key in ("p50_ms", "p99_ms", "send_delay_p99_ms")}
         latencies["reads_p99_ms"] = report.get("reads", {}).get("p99_ms", 0)
-        return {"histogram": json.loads(path.read_text()), "latencies": latencies}
+        return {"histogram": json.loads(path.read_text()), "generator": usage | {"latencies": latencies}}
+
+    def measure_bench(self, process: subprocess.Popen[bytes]) -> Record:
+        """The interval ends before the load does, since the pacing threads exit with it."""
+        seconds = self.load.seconds - WARMUP_SECONDS - BENCH_EXIT_MARGIN_SECONDS
+        sleep_until(self.start_time + WARMUP_SECONDS)
+        first_counters = read_process_counters(process.pid)
+        sleep_until(self.start_time + WARMUP_SECONDS + seconds)
+        rates = compute_rates(first_counters, read_process_counters(process.pid), seconds)
+        return {"process": rates, "peak_mebibytes": read_peak_mebibytes(process.pid)}
 
     def merge_results(self, results: list[Record]) -> Record:
         histograms = [histogram for result in results for histogram in result["histograms"]]

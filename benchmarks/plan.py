@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import argparse
 from dataclasses import dataclass
 from itertools import cycle
 
@@ -12,6 +13,7 @@ FAULTS = ["none", "stall", *SIGNAL_FAULTS]
 SEQUENCER_COUNT = 4
 MAX_STAKE = 31
 PORTS_PER_NODE = 3
+DEFAULT_LARGE_SHARE = 0.8
 
 
 @dataclass(frozen=True)
@@ -26,6 +28,26 @@ class Load:
     @property
     def uses_gateway(self) -> bool:
         return "--gateway" in self.bench_options
+
+    def list_host_options(self, host_index: int, host_count: int) -> list[str]:
+        """Returns one load host's part as options of bench. The large clients are assigned to the hosts in rotation."""
+        parser = argparse.ArgumentParser(self.label, add_help=False, allow_abbrev=False)
+        parser.add_argument("--large-clients", type=int)
+        parser.add_argument("--large-share", type=float, default=DEFAULT_LARGE_SHARE)
+        total, options = parser.parse_known_args(self.bench_options)
+        share = 1 / host_count
+        if total.large_clients:
+            large_count = len(range(host_index, total.large_clients, host_count))
+            large_share = total.large_share * large_count / total.large_clients
+            share = large_share + (1 - total.large_share) / host_count
+            options += [
+                f"--large-clients={large_count}",
+                f"--large-share={large_share / share if large_share else 0:.6g}",
+            ]
+        if not self.uses_gateway:
+            client_count = self.client_count // host_count
+            options += [f"--clients={client_count}", f"--first-submitter={host_index * client_count}"]
+        return [f"--rate={round(self.rate * share)}", *options]
 
 
 def parse_load(line: str) -> Load:

@@ -33,8 +33,11 @@ def format_run(record: Record) -> str:
     parts = []
     if report := record.get("report"):
         parts.append("p50 {p50_ms:.1f} p99 {p99_ms:.1f} p99.9 {p999_ms:.0f} max {max_ms:.0f}".format_map(report))
-        if reads := report.get("reads"):
-            parts.append("reads {p50_ms:.1f} / {p99_ms:.1f} failed {failed_count}".format_map(reads))
+        if small_clients := report.get("small_clients"):
+            parts.append("small p99 {p99_ms:.1f} p99.9 {p999_ms:.0f}".format_map(small_clients))
+        for kind in ("reads", "lookups"):
+            if kind in report:
+                parts.append(f"{kind} " + "{p50_ms:.1f} / {p99_ms:.1f} failed {failed_count}".format_map(report[kind]))
         counts = "final/s {final_per_second:.0f} resent {resent_count} unresolved {unresolved_count}"
         parts.append(counts.format_map(report))
         view_counts = [node["view_count"] for node in record["nodes"].values() if node["view_count"] is not None]
@@ -47,6 +50,8 @@ def format_run(record: Record) -> str:
             names = sorted(name for name, node in record["nodes"].items() if node["had_fault"])
             targets = " ".join(names) if 0 < len(names) <= 2 else f"{len(names)} nodes"
             parts.append(f"gap {report['longest_gap_ms']}, {record['fault']} on {targets}")
+    if audit := record.get("audit"):
+        parts.append(f"replayed to height {audit['height']} in {audit['seconds']:.0f} s")
     if errors := record["errors"]:
         parts.append(f"FAILED with {len(errors)} errors: {'; '.join(errors[:MAX_PRINTED_ERRORS])}")
     return f"{record['name']}: {' | '.join(parts)}"
@@ -76,6 +81,7 @@ def describe_details(record: Record) -> Iterable[str]:
     if not (report := record.get("report")):
         return
     yield "p99 of each second: " + " ".join(f"{it['p99_ms']:.0f}" for it in report["series"] if it["offered_count"])
+    yield f"transfers in an envelope: {report['transfers_per_envelope']}"
     if stages := report.get("stages"):
         yield from describe_stages("typical payment", stages["median"])
         yield from describe_stages("slowest 1%", stages["slowest_percent"])
@@ -84,10 +90,15 @@ def describe_details(record: Record) -> Iterable[str]:
         nodes = list_nodes(record, role)
         peak_mebibytes = max(node["peak_mebibytes"] for node in nodes)
         yield f"a {role}'s cores: {format_mean_rates([node['process'] for node in nodes])}; peak {peak_mebibytes} MiB"
+        busiest = max((node["process"] for node in nodes), key=lambda process: process.get("user", 0))
+        yield f"  the busiest: {format_mean_rates([busiest])}"
         max_withheld = max(node["machine"]["withheld"] for node in nodes)
         yield f"  machine: {format_mean_rates([node['machine'] for node in nodes])}; most withheld {max_withheld:.2f}"
-    yield f"a load machine: {format_mean_rates([generator['machine'] for generator in record['generators']])}"
-    for generator in sorted(record["generators"], key=lambda generator: generator["host"]):
+    generators = record["generators"]
+    peak_mebibytes = max(it.get("peak_mebibytes", 0) for it in generators)
+    yield f"bench's cores: {format_mean_rates([it.get('process', {}) for it in generators])}; peak {peak_mebibytes} MiB"
+    yield f"  machine: {format_mean_rates([it['machine'] for it in generators])}"
+    for generator in sorted(generators, key=lambda generator: generator["host"]):
         values = generator["latencies"] | {"withheld": generator["machine"]["withheld"]}
         yield f"  {generator['host']}: {format_values(values)}"
 
@@ -105,11 +116,13 @@ def print_table(records: list[Record]) -> None:
     for record in records:
         groups[record["label"], record["variant"]].append(record)
     print("\nMedian (worst) of the runs, in ms\n")
-    print("| Load | Binary | Runs | Failed runs | p50 | p99 | p99.9 | Slowest | Reads' p50 | Reads' p99 |")
-    print("| --- " * 10 + "|")
+    print("| Load | Binary | Runs | Failed runs | Final/s | p50 | p99 | p99.9 | Slowest | Reads' p50 | Reads' p99 |")
+    print("| --- " * 11 + "|")
     for (label, variant), runs in groups.items():
         reports = [run["report"] for run in runs if "report" in run]
         cells = [label, variant, len(runs), sum(bool(run["errors"]) for run in runs)]
+        rates = [it["final_per_second"] for it in reports]
+        cells.append(f"{median(rates):.0f} ({min(rates):.0f})" if rates else "")
         cells += [format_spread([it[key] for it in reports]) for key in ("p50_ms", "p99_ms", "p999_ms", "max_ms")]
         cells += [format_spread([it["reads"][key] for it in reports if "reads" in it]) for key in ("p50_ms", "p99_ms")]
         print("|", " | ".join(map(str, cells)), "|")

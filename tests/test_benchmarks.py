@@ -7,6 +7,7 @@ import sys
 import pytest
 from environment import REPOSITORY, get_binary_path, reserve_ports
 
+from benchmarks.agreement import list_disagreements
 from benchmarks.blocks import EVENTS, describe_blocks
 from benchmarks.faults import list_targets
 from benchmarks.plan import assign_nodes, parse_load, parse_plan
@@ -18,7 +19,7 @@ def test_two_machines_alternate_binaries_and_report_a_failed_one(tmp_path):
     binary, hosts = get_binary_path(), ["127.0.0.1", "127.0.0.2"]
     with reserve_ports() as port:
         command = [*RUNNER, "run", f"broken={binary}", f"good={binary}", "--setting=broken:no_such_setting=1"]
-        command += ["--load=small 4 400 4 stall --envelope-size=1 --unlinked --threads=1", "--repeats=1"]
+        command += ["--load=small 4 400 4 stall --envelope-size=1 --unlinked --threads=1", "--repeats=1", "--audit"]
         command += ["--verifiers=4", "--accounts=100", f"--base-port={port}", f"--data={tmp_path}"]
         for role in ("sequencer", "verifier", "load"):
             command += [f"--{role}-hosts", *hosts]
@@ -32,6 +33,7 @@ def test_two_machines_alternate_binaries_and_report_a_failed_one(tmp_path):
     broken, good = map(json.loads, records_path.read_text().splitlines())
     assert len(broken["errors"]) == 8 and "no_such_setting" in outputs[0]
     assert good["errors"] == [] and good["report"]["unresolved_count"] == 0
+    assert good["audit"]["height"] > 1
     assert good["report"]["client_count"] == 4 and good["report"]["committed_count"] > 400
     assert [node["had_fault"] for node in good["nodes"].values()].count(True) == 2
     assert f"small.good.1: p50 {good['report']['p50_ms']:.1f}" in outputs[0] and outputs[1] == ""
@@ -73,3 +75,17 @@ def test_block_phases_do_not_depend_on_the_verifiers_clocks():
     lines = describe_blocks({"leader": leader, "fast": create_trace(10**9, 1000), "slow": create_trace(-777, 3000)})
     assert "Received 1.0 / 1.0 / 1.0, Executed 2.0 / 4.0 / 4.0" in lines[0]
     assert lines[3] == "  most often last: slow 100%"
+
+
+def test_large_clients_keep_their_share_of_the_whole_load_on_fewer_hosts():
+    load = parse_load("unequal 20 1000 40 none --keys --large-clients 2 --large-share=0.6")
+    large_options = ["--rate=400", "--keys", "--large-clients=1", "--large-share=0.75"]
+    assert load.list_host_options(1, 4) == [*large_options, "--clients=10", "--first-submitter=10"]
+    assert load.list_host_options(2, 4)[:4] == ["--rate=100", "--keys", "--large-clients=0", "--large-share=0"]
+
+
+def test_nodes_that_differ_or_lag_are_named():
+    assert list_disagreements(7, {"a": None, "b": "x", "c": "x", "d": "y"}) == [
+        "a lacks height 7",
+        "d has y at height 7; expected x",
+    ]
