@@ -1,5 +1,6 @@
 //! What the driver passes to the core, and what it must do in return.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -71,6 +72,8 @@ pub enum Action {
     },
     /// Sends a proposal with its block to every other node, directly or through relays.
     Disseminate(Message),
+    /// By verifier, the sequencer of its site, for the choice of relays.
+    SetSites(BTreeMap<NodeIndex, NodeIndex>),
     /// Appends `records` in order. With a `sync_sequence`, the driver then syncs and passes
     /// `Input::Persisted`; without one, the records need no sync.
     Persist {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use attestlog_types::epoch::EpochProof;
 use attestlog_types::transfers::MIN_ANNOUNCED_BYTES;
 use attestlog_types::{
-    Block, Certificate, DecodeError, Envelope, FinalityProof, Hash, MAX_BLOCK_ENTRIES, Signature, Vote,
+    Block, Certificate, DecodeError, Envelope, FinalityProof, Hash, MAX_BLOCK_ENTRIES, NodeIndex, Signature,
+    Vote,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -114,8 +115,8 @@ pub enum Message {
     /// A verifier measures its round trip to a sequencer.
     Ping {
         sent_us: u64,
-        /// The recipient is in the sender's site, and most sequencers are not.
-        is_nearest: bool,
+        /// A sequencer in the sender's site, if most are not.
+        nearest_sequencer: Option<NodeIndex>,
         /// The shortest recent round trip to the recipient, or 0 if the sender has too few samples.
         round_trip_us: u64,
     },

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_network::Route;
+use attestlog_network::dissemination::Sites;
 use attestlog_types::record::Record;
 use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
 
@@ -23,6 +24,9 @@ pub trait Host {
     fn disseminate_frame(&mut self, frame: &PeerFrame);
 
     fn select_route(&self, frame_bytes: usize) -> Route;
+
+    /// Performs `Action::SetSites`.
+    fn set_sites(&mut self, sites: Sites);
 
     /// Performs `Action::Persist`.
     fn persist_records(

@@ -9,6 +9,7 @@ use attestlog_consensus::{Action, Core, CoreStatus, ExecutionResult, Input, Mess
 use attestlog_driver::{
     CatchUpEvent, ExecutionJob, Host, MembershipError, NodeSettings, PeerFrame, ServerJob,
 };
+use attestlog_network::dissemination::Sites;
 use attestlog_network::{PeerNetwork, Route};
 use attestlog_types::record::Record;
 use attestlog_types::{Block, Budget, Certificate, Hash, Membership, NodeIndex, PublicKey, SigningKey};
@@ -112,6 +113,10 @@ impl Host for NodeHost {
 
     fn select_route(&self, frame_bytes: usize) -> Route {
         self.network.select_route(frame_bytes)
+    }
+
+    fn set_sites(&mut self, sites: Sites) {
+        self.network.set_sites(sites);
     }
 
     fn persist_records(&mut self, records: Vec<Record>, sync_sequence: Option<u64>) -> anyhow::Result<()> {

@@ -5,7 +5,7 @@
 //! mesh, in which each collects the attestations. In a large one, a verifier whose pings show most sequencers in other
 //! sites sends them to every sequencer, and gets its locks from the nearest.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use attestlog_types::{Certificate, Committee, NodeIndex, Phase, Role, Vote};
 
@@ -21,25 +21,35 @@ const MAX_OPEN_TALLIES: usize = 4 * MAX_ATTESTED_DEPTH as usize;
 /// covers both the commit and the timeout, which saves more than the hop.
 const MAX_MESH_BLOCK_US: u64 = 20_000;
 
-/// The verifiers whose last ping named this sequencer as their nearest.
+/// By verifier, the sequencer that its last ping named as its nearest.
 #[derive(Debug, Default)]
-pub(super) struct SiteVerifiers(BTreeSet<NodeIndex>);
+pub(super) struct SiteVerifiers(BTreeMap<NodeIndex, NodeIndex>);
 
 impl SiteVerifiers {
     pub fn remove_former_verifiers(&mut self, committee: &Committee) {
-        self.0.retain(|verifier| committee.is_verifier(*verifier));
+        self.0.retain(|verifier, _| committee.is_verifier(*verifier));
     }
 
-    pub fn handle_ping(&mut self, context: &mut Context, from: NodeIndex, sent_us: u64, is_nearest: bool) {
-        match is_nearest {
-            true => self.0.insert(from),
-            false => self.0.remove(&from),
+    pub fn handle_ping(
+        &mut self,
+        context: &mut Context,
+        from: NodeIndex,
+        sent_us: u64,
+        nearest: Option<NodeIndex>,
+    ) {
+        let nearest = nearest.filter(|sequencer| context.committee.is_sequencer(*sequencer));
+        let previous = match nearest {
+            Some(sequencer) => self.0.insert(from, sequencer),
+            None => self.0.remove(&from),
         };
+        if previous != nearest {
+            context.outbox.actions.push(Action::SetSites(self.0.clone()));
+        }
         context.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
     }
 
     pub fn send_lock(&self, context: &mut Context, lock: &Certificate) {
-        for &verifier in &self.0 {
+        for (&verifier, _) in self.0.iter().filter(|(_, sequencer)| **sequencer == context.node) {
             context.outbox.send(Recipients::Node(verifier), Message::Certificate(lock.clone()));
         }
     }

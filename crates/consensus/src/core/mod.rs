@@ -284,9 +284,9 @@ impl Core {
             // The driver answers these.
             Message::EpochProofsRequest { .. } | Message::EpochProofs(_) | Message::FinalHead(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
-            Message::Ping { sent_us, is_nearest, round_trip_us } => {
+            Message::Ping { sent_us, nearest_sequencer, round_trip_us } => {
                 self.sequencer.round.record_round_trip(&context.committee, from, round_trip_us);
-                self.site_verifiers.handle_ping(context, from, sent_us, is_nearest)
+                self.site_verifiers.handle_ping(context, from, sent_us, nearest_sequencer)
             }
             Message::Pong { sent_us } => {
                 self.monitor.links.record_pong(from, sent_us, context.clock.get_now_us())

@@ -359,6 +359,7 @@ impl Cluster {
             Action::Disseminate(message) => {
                 self.committee.get_nodes().for_each(|to| self.send_message(index, to, &message))
             }
+            Action::SetSites(_) => {}
             Action::Persist { records, sync_sequence } => {
                 let node = self.get_node(index);
                 node.disk.records.extend(records);

@@ -7,7 +7,7 @@ use attestlog_types::testing::TestCluster;
 use bytes::Bytes;
 
 use super::message::{Message, hash_shard};
-use super::{Action, Disseminator, SessionId};
+use super::{Action, Disseminator, SessionId, Sites};
 
 const SESSION: SessionId = SessionId(1);
 
@@ -16,9 +16,9 @@ pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
     let (origin, relays) =
         (cluster.committee.get_view_sequencer(0), Vec::from_iter(cluster.committee.get_verifiers()));
     let key = cluster.node_keys[usize::from(origin)].clone();
-    let mut sender = Disseminator::new(cluster.committee.clone(), origin, key, SESSION);
+    let mut sender = Disseminator::new(cluster.committee.clone(), origin, key, SESSION, &Default::default());
     let payload = Bytes::from_iter(0..=255);
-    let transmission = sender.send_stripes(&payload, &relays);
+    let transmission = sender.send_stripes(&payload, &relays, &Sites::new(), Instant::now());
     // Recovery shards come first, so that the receiver must decode.
     let actions = transmission.recovery_actions.into_iter().chain(transmission.actions);
     actions
@@ -29,7 +29,13 @@ pub fn create_transmission(cluster: &TestCluster) -> Vec<Bytes> {
 /// Passes `frames` from the first sequencer to the first verifier. Returns whether a payload arrived.
 pub fn receive_frames(cluster: &TestCluster, frames: &[Bytes]) -> bool {
     let (origin, now, mut actions) = (cluster.committee.get_view_sequencer(0), Instant::now(), Vec::new());
-    let mut receiver = Disseminator::new(cluster.committee.clone(), 0, cluster.node_keys[0].clone(), SESSION);
+    let mut receiver = Disseminator::new(
+        cluster.committee.clone(),
+        0,
+        cluster.node_keys[0].clone(),
+        SESSION,
+        &Default::default(),
+    );
     receiver.set_session(origin, SESSION);
     let messages: Vec<_> = frames.iter().filter_map(|frame| Message::decode(frame).ok()).collect();
     for (mut message, data) in frames.iter().filter_map(|frame| Message::decode(frame).ok()) {

@@ -11,7 +11,7 @@ const SHARD_DOMAIN: Domain = Domain::new("attestlog/1/shard");
 
 /// Every shard reaches every node, so this bounds the messages for one payload at 32 for each node.
 pub(super) const MAX_RELAY_COUNT: usize = 32;
-/// An encoded `Message` with `MAX_RELAY_COUNT` hashes takes about 1.2 KB.
+/// An encoded `Message` with `MAX_RELAY_COUNT` hashes takes about 1.2 KB, and its members at most 0.5 KB.
 const MAX_MESSAGE_BYTES: usize = 2048;
 /// A larger payload is sent directly.
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 2 * MAX_BLOCK_BYTES;
@@ -50,6 +50,8 @@ pub(super) enum Message {
     Shard {
         signed: SignedManifest,
         index: u8,
+        /// The part of its group that the relay serves, or `None` for all. It counts only from the origin.
+        members: Option<Vec<NodeIndex>>,
     },
     RepairRequest(PayloadId),
     /// From the origin, followed by the payload.

@@ -12,6 +12,7 @@ mod groups;
 mod message;
 mod origin;
 mod relay_budget;
+mod sites;
 #[cfg(test)]
 mod tests;
 
@@ -32,6 +33,7 @@ pub use message::{MessageError, SessionId};
 use origin::Origin;
 use relay_budget::RelayBudget;
 pub(crate) use relay_budget::compute_relay_bytes_per_second;
+pub use sites::Sites;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -51,7 +53,7 @@ pub enum DisseminationMethod {
 pub struct DisseminationConfig {
     pub method: DisseminationMethod,
     /// A payload is sent directly if its size times the peer count is at most this. At 700 MB/s the
-    /// default takes 3 ms, about what a second network hop costs.
+    /// default takes 3 ms, about what a second network hop costs. A copy for each site has the same limit.
     pub max_direct_egress_bytes: usize,
     /// How long recovery shards follow the data shards, for each megabyte of payload. A node whose data
     /// shards arrive first skips decoding, but a slow relay costs this delay. See `journal/dissemination.md`.
@@ -116,8 +118,14 @@ pub struct Disseminator {
 }
 
 impl Disseminator {
-    pub fn new(committee: Arc<Committee>, node: NodeIndex, key: SigningKey, session: SessionId) -> Self {
-        let origin = Origin::new(committee.clone(), node, key, session);
+    pub fn new(
+        committee: Arc<Committee>,
+        node: NodeIndex,
+        key: SigningKey,
+        session: SessionId,
+        config: &DisseminationConfig,
+    ) -> Self {
+        let origin = Origin::new(committee.clone(), node, key, session, config);
         Self { committee, node, origin, windows: BTreeMap::new(), relay_budgets: BTreeMap::new() }
     }
 
@@ -138,8 +146,14 @@ impl Disseminator {
     }
 
     /// Picks relays from `candidates`. If they are too few in every group, every node is a direct recipient.
-    pub fn send_stripes(&mut self, payload: &Bytes, candidates: &[NodeIndex]) -> Transmission {
-        self.origin.send_stripes(payload, candidates).unwrap_or_else(|| Transmission {
+    pub fn send_stripes(
+        &mut self,
+        payload: &Bytes,
+        candidates: &[NodeIndex],
+        sites: &Sites,
+        now: Instant,
+    ) -> Transmission {
+        self.origin.send_stripes(payload, candidates, sites, now).unwrap_or_else(|| Transmission {
             actions: Vec::new(),
             recovery_actions: Vec::new(),
             direct_recipients: self.committee.get_nodes().filter(|node| *node != self.node).collect(),
@@ -155,7 +169,7 @@ impl Disseminator {
     ) -> Result<(), MessageError> {
         let (message, data) = Message::decode(&encoded)?;
         match message {
-            Message::Shard { signed, index } => {
+            Message::Shard { signed, index, members } => {
                 let window = get_window(&mut self.windows, signed.manifest.origin)?;
                 let Some(assembly) = window.open_assembly(&signed, &self.committee, now, actions)? else {
                     return Ok(());
@@ -166,12 +180,12 @@ impl Disseminator {
                     assembly.is_relayed |= must_relay;
                     let delivery = window.add_shard(signed.manifest.id.sequence, index, data, now);
                     if must_relay {
-                        self.relay_shard(signed.manifest.origin, &encoded, now, actions);
+                        self.relay_shard(signed.manifest.origin, &encoded, members, now, actions);
                     }
                     actions.extend(delivery);
                 }
             }
-            Message::RepairRequest(id) => actions.extend(self.origin.serve_repair(from, id)),
+            Message::RepairRequest(id) => actions.extend(self.origin.serve_repair(from, id, now)),
             Message::Repair(id) => {
                 if get_window(&mut self.windows, from)?.finish_by_repair(id) {
                     actions.push(Action::Deliver { origin: from, payload: data });
@@ -186,15 +200,25 @@ impl Disseminator {
         self.windows.values_mut().filter_map(|window| window.request_overdue_repairs(now, actions)).min()
     }
 
-    fn relay_shard(&mut self, origin: NodeIndex, encoded: &Bytes, now: Instant, actions: &mut Vec<Action>) {
+    fn relay_shard(
+        &mut self,
+        origin: NodeIndex,
+        encoded: &Bytes,
+        members: Option<Vec<NodeIndex>>,
+        now: Instant,
+        actions: &mut Vec<Action>,
+    ) {
         let budget =
             self.relay_budgets.entry(origin).or_insert_with(|| RelayBudget::new(&self.committee, now));
         if !budget.try_charge(encoded.len(), now) {
             return;
         }
         let groups = RelayGroups::new(&self.committee);
-        let members = groups.iter_members(groups.get_group(self.node));
-        let mut recipients: Vec<_> = members.filter(|&to| to != origin && to != self.node).collect();
+        let is_recipient = |to: &NodeIndex| {
+            *to != origin && *to != self.node && members.as_ref().is_none_or(|members| members.contains(to))
+        };
+        let mut recipients: Vec<_> =
+            groups.iter_members(groups.get_group(self.node)).filter(is_recipient).collect();
         // Each relay starts after its own index, so that they do not all send to the same node first.
         recipients.sort_by_key(|&to| to < self.node);
         actions.extend(recipients.into_iter().map(|to| Action::Send { to, message: encoded.clone() }));

@@ -17,7 +17,7 @@ use super::mesh::Mesh;
 use super::reader::deliver_payload;
 use super::route::{Route, RoutePolicy};
 use crate::dissemination::{
-    Action, DisseminationConfig, DisseminationMethod, Disseminator, MAX_PAYLOAD_BYTES, SessionId,
+    Action, DisseminationConfig, DisseminationMethod, Disseminator, MAX_PAYLOAD_BYTES, SessionId, Sites,
     Transmission,
 };
 use crate::frame::{Frame, FrameKind};
@@ -32,6 +32,7 @@ pub(super) struct Broadcaster {
     payloads: FrameQueue,
     /// Locked only on the background runtime, and when the members change.
     disseminator: Mutex<Disseminator>,
+    pub sites: Mutex<Sites>,
     repair_scheduled: Notify,
 }
 
@@ -43,8 +44,13 @@ impl Broadcaster {
             DisseminationMethod::Direct => false,
             DisseminationMethod::Stripes => true,
         };
-        let disseminator =
-            Disseminator::new(config.roster.nodes.clone(), config.node, config.key.clone(), session);
+        let disseminator = Disseminator::new(
+            config.roster.nodes.clone(),
+            config.node,
+            config.key.clone(),
+            session,
+            &config.dissemination,
+        );
         Self {
             config: config.dissemination,
             is_relayed,
@@ -57,6 +63,7 @@ impl Broadcaster {
             .into(),
             payloads: FrameQueue::new(MAX_PAYLOAD_BYTES, Lane::Bulk.get_max_queued_bytes()),
             disseminator: Mutex::new(disseminator),
+            sites: Mutex::default(),
             repair_scheduled: Notify::new(),
         }
     }
@@ -113,15 +120,16 @@ pub(super) async fn run_encoder(mesh: Arc<Mesh>) {
 }
 
 fn send_through_relays(mesh: &Arc<Mesh>, payload: &Bytes) {
-    let Broadcaster { config, disseminator, .. } = &mesh.broadcaster;
+    let Broadcaster { config, disseminator, sites, .. } = &mesh.broadcaster;
     let candidates: Vec<NodeIndex> = mesh
         .get_roster()
         .nodes
         .get_verifiers()
         .filter(|&verifier| mesh.is_connected(verifier, Lane::Bulk))
         .collect();
+    let sites = sites.lock().clone();
     let Transmission { actions, recovery_actions, direct_recipients } =
-        disseminator.lock().send_stripes(payload, &candidates);
+        disseminator.lock().send_stripes(payload, &candidates, &sites, Instant::now());
     apply_actions(mesh, actions);
     for peer in direct_recipients {
         mesh.send_frame(peer, Lane::Bulk, Frame::from_payload(payload.clone()));

@@ -28,6 +28,7 @@ pub use route::{Route, RoutePolicy};
 
 use crate::descriptors::DescriptorBudget;
 use crate::dissemination::DisseminationConfig;
+use crate::dissemination::Sites;
 use crate::error::StartError;
 use crate::frame::Frame;
 use crate::listener::run_listener;
@@ -162,6 +163,11 @@ impl PeerNetwork {
     /// Sends `payload` to every other node without blocking. Payloads may arrive out of order.
     pub fn disseminate(&self, payload: Bytes) {
         broadcast::disseminate_payload(&self.mesh, payload);
+    }
+
+    /// Tells `disseminate` which verifiers share a site.
+    pub fn set_sites(&self, sites: Sites) {
+        *self.mesh.broadcaster.sites.lock() = sites;
     }
 
     /// Returns how `disseminate` sends a payload of this size.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use attestlog_consensus::{Action, Core, CoreStatus, Input, Report, Time};
 use attestlog_driver::{CatchUpEvent, ExecutionJob, Host, MembershipError, PeerFrame, ServerJob};
 use attestlog_network::Route;
+use attestlog_network::dissemination::Sites;
 use attestlog_types::record::Record;
 use attestlog_types::{Block, Certificate, Membership, NodeIndex, PublicKey, SigningKey};
 
@@ -42,6 +43,10 @@ impl Host for SimulatedHost<'_> {
 
     fn select_route(&self, frame_bytes: usize) -> Route {
         self.workers.relay.route_policy.select_route(frame_bytes)
+    }
+
+    fn set_sites(&mut self, sites: Sites) {
+        self.workers.relay.sites = sites;
     }
 
     fn persist_records(&mut self, records: Vec<Record>, sync_sequence: Option<u64>) -> Result<(), Exit> {

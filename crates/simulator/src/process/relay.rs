@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use attestlog_driver::PeerFrame;
-use attestlog_network::dissemination::{Action, DisseminationMethod, Disseminator, SessionId, Transmission};
+use attestlog_network::dissemination::{
+    Action, DisseminationMethod, Disseminator, SessionId, Sites, Transmission,
+};
 use attestlog_network::{Lane, RoutePolicy};
 use attestlog_replica::Replica;
 use attestlog_types::{Membership, NodeIndex, Roster};
@@ -27,6 +29,7 @@ pub(super) struct Relay {
     pub roster: Arc<Roster>,
     is_relayed: bool,
     pub route_policy: RoutePolicy,
+    pub sites: Sites,
     disseminator: Disseminator,
     /// Stands for the monotonic time 0. Only differences from it are used.
     origin: Instant,
@@ -44,7 +47,8 @@ impl Relay {
             roster: roster.clone(),
             is_relayed,
             route_policy: RoutePolicy::new(&roster.nodes, replica.node, config, is_relayed),
-            disseminator: Disseminator::new(roster.nodes.clone(), replica.node, key.clone(), session),
+            disseminator: Disseminator::new(roster.nodes.clone(), replica.node, key.clone(), session, config),
+            sites: Sites::new(),
             origin: Instant::now(),
             repair_timer: Timer::default(),
         }
@@ -67,8 +71,12 @@ impl Relay {
             .filter(|verifier| world.network.is_connected(machine.index, (*verifier).into()))
             .collect();
         let payload = frame.encode();
-        let Transmission { actions, recovery_actions, direct_recipients } =
-            self.disseminator.send_stripes(&payload, &candidates);
+        let Transmission { actions, recovery_actions, direct_recipients } = self.disseminator.send_stripes(
+            &payload,
+            &candidates,
+            &self.sites,
+            self.read_time(machine, world),
+        );
         self.apply_actions(machine, world, actions);
         direct_recipients.into_iter().for_each(|peer| machine.send_frame(world, peer, frame.clone()));
         let delay_us = world.setup.tuning.dissemination.get_recovery_delay(payload.len()).as_micros() as u64;
@@ -82,7 +90,7 @@ impl Relay {
         world: &mut World,
         task: RelayTask,
     ) -> Vec<(NodeIndex, PeerFrame)> {
-        let now = self.origin + Duration::from_micros(machine.read_clocks(world).monotonic_us);
+        let now = self.read_time(machine, world);
         let mut actions = Vec::new();
         match task {
             RelayTask::Message { from, message } => {
@@ -99,6 +107,10 @@ impl Relay {
             RelayTask::RequestRepairs => {}
         }
         self.apply_actions(machine, world, actions)
+    }
+
+    fn read_time(&self, machine: &Machine, world: &World) -> Instant {
+        self.origin + Duration::from_micros(machine.read_clocks(world).monotonic_us)
     }
 
     fn schedule_repairs(&mut self, machine: &Machine, world: &mut World, deadline_us: u64) {

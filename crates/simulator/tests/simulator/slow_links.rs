@@ -276,3 +276,26 @@ fn submitters_keep_getting_receipts_while_their_backlog_outlasts_the_id_window()
     let receipt_count = simulation.get_payments().iter().filter(is_counted).count();
     assert!(receipt_count >= 3_000, "{receipt_count} receipts in 30 s");
 }
+
+/// Returns the time until the receipt of a payment of 80 kB, in four sites that are 30 ms apart.
+fn measure_large_payment_us(max_direct_egress_bytes: usize) -> u64 {
+    let mut setup =
+        Setup { site_count: 4, site_delay_us: 15 * MILLISECOND, ..create_relaying_setup(1, &[1; 24]) };
+    setup.tuning.dissemination.max_direct_egress_bytes = max_direct_egress_bytes;
+    let mut simulation = crate::start_cluster(setup);
+    simulation.set_submitting(false);
+    simulation.run_for(SECOND).unwrap();
+    let start_us = simulation.get_now_us();
+    let create_id = |index: u64| TransferId::new((GENESIS_TIMESTAMP_US + start_us) / 1000, index.into());
+    let operations =
+        (0..1700).map(|index| Operation::new_transfer(create_id(index), (1 << 62) + index, 1 << 61, 1 << 60));
+    let index = simulation.submit_operations(operations.collect());
+    wait_for_receipts(&mut simulation, &[index], SECOND);
+    simulation.get_now_us() - start_us
+}
+
+#[test]
+fn relays_in_each_site_save_a_hop_between_sites() {
+    let [by_site_us, by_committee_us] = [1 << 20, 1 << 16].map(measure_large_payment_us);
+    assert!(by_site_us + 10 * MILLISECOND <= by_committee_us, "{by_site_us} and {by_committee_us}");
+}
