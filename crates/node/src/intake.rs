@@ -8,6 +8,7 @@ use std::time::Duration;
 use attestlog_driver::PeerFrame;
 use attestlog_network::PeerNetwork;
 use attestlog_types::Role;
+use rayon::ThreadPool;
 
 use crate::host::send_frame;
 use crate::shared::{Event, Shared};
@@ -20,14 +21,18 @@ impl Wake for ThreadWaker {
     }
 }
 
-pub fn start_intake(shared: &Arc<Shared>, network: PeerNetwork) -> std::io::Result<()> {
+pub fn start_intake(
+    shared: &Arc<Shared>,
+    network: PeerNetwork,
+    pool: Option<Arc<ThreadPool>>,
+) -> std::io::Result<()> {
     if shared.replica.role != Role::Sequencer {
         return Ok(());
     }
     shared.spawn_thread("intake", move |shared| {
-        shared.replica.intake.lock().set_waker(Waker::from(Arc::new(ThreadWaker(thread::current()))));
+        shared.replica.set_intake_waker(Waker::from(Arc::new(ThreadWaker(thread::current()))));
         loop {
-            let step = shared.replica.run_intake_step(shared.get_monotonic_us());
+            let step = shared.replica.run_intake_step(shared.get_monotonic_us(), pool.as_deref());
             if step.has_new_weight {
                 shared.send_event(Event::StreamsGrew);
             }

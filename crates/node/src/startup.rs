@@ -120,7 +120,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
     }
     let journal = Journal::start(&shared, store.writer)?;
-    let executor = Executor::new(shared.replica.clone(), ledger_config.thread_pool.clone());
+    let thread_pool = ledger_config.thread_pool.clone();
+    let executor = Executor::new(shared.replica.clone(), thread_pool.clone());
     let executor = start_executor(&shared, executor, journal.clone())?;
     watch_accepted_losses(&shared, directory, name)?;
     start_maintenance(&shared, store.maintenance.clone())?;
@@ -164,7 +165,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         runtime: bulk_runtime.handle().clone(),
     }
     .start(&shared)?;
-    start_intake(&shared, network.clone())?;
+    start_intake(&shared, network.clone(), thread_pool)?;
     run_while_polling_runtime(&control_runtime, || shared.clock.wait_for_anchor());
     let driver =
         Driver::new(shared.replica.clone(), &settings, store.recovered, rand::random(), shared.read_clocks());

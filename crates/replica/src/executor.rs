@@ -17,7 +17,6 @@ use crate::Replica;
 use crate::admission::{check_envelope, find_admission_fault};
 use crate::builder::BlockRequest;
 use crate::duplicate_filter::DuplicateFilter;
-use crate::intake::RecentBlock;
 
 /// States stay readable this long after they are final, so that peers can agree on one to download and a
 /// late dissent can still be traced.
@@ -64,8 +63,7 @@ impl Executor {
                         ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. }
                     )
                 {
-                    let recent = RecentBlock::new(block, None);
-                    self.replica.intake.lock().record_block(recent, false);
+                    self.replica.record_executed_block(block);
                 }
                 ExecutionResult::Executed(outcome)
             }

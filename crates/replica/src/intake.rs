@@ -2,45 +2,51 @@
 //!
 //! An envelope is admitted within its connection's credit, waits in the fair queue, and enters this sequencer's stream
 //! when the window has room. Whoever leads takes it from there, and this sequencer sends the receipt.
+//!
+//! The state has three locks, and no thread holds two of them for long. `Intake` is the origin's half, `SharedStreams` is
+//! the builder's, and `IntakeEvents` is the queue through which the consensus thread and the executor reach the origin.
 
 mod credits;
 mod envelope;
+mod events;
 mod limits;
 mod message;
 mod own_stream;
 mod queue;
 mod recent_blocks;
 mod review;
+mod shared_streams;
 mod step;
 mod streams;
 #[cfg(test)]
 mod tests;
 mod window;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::task::Waker;
 
 use attestlog_types::wire::{Availability, Refusal};
-use attestlog_types::{Block, Envelope, FinalityProof, Hash, NodeIndex};
+use attestlog_types::{Hash, NodeIndex};
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
+use crate::Replica;
 use credits::Credits;
 pub use credits::{ClientId, ClientSink, TokenId};
 pub use envelope::HashedEnvelope;
 pub(crate) use envelope::verify_envelopes;
+pub(crate) use events::IntakeEvents;
 pub use limits::IntakeLimits;
 pub use message::{StreamMessage, StreamPosition};
 use own_stream::OwnStream;
 use queue::{FairQueue, QueueKey};
-pub(crate) use recent_blocks::RecentBlock;
-use recent_blocks::RecentBlocks;
+use recent_blocks::{RecentBlock, RecentBlocks};
 use review::ReviewState;
+pub(crate) use shared_streams::SharedStreams;
 pub use step::IntakeStep;
 pub(crate) use streams::BlockSpace;
-use streams::Streams;
-
-/// The core is told the untaken weight whenever it passes a multiple of this, or stops being zero.
-const REPORT_STEP_WEIGHT: usize = 2048;
 
 /// One `ClientRequest::Submit` that awaits its answer.
 #[derive(Clone, Copy)]
@@ -55,7 +61,7 @@ struct Request {
 
 struct OpenEnvelope {
     hashed: Arc<HashedEnvelope>,
-    requests: Vec<Request>,
+    requests: SmallVec<[Request; 1]>,
     /// `None` once it has left the queue.
     queue_key: Option<QueueKey>,
 }
@@ -74,7 +80,7 @@ pub struct IntakeStatistics {
     pub window_weight: usize,
 }
 
-/// Every time is monotonic.
+/// The envelopes of this sequencer's own clients. Every time is monotonic.
 pub struct Intake {
     node: NodeIndex,
     limits: IntakeLimits,
@@ -85,19 +91,17 @@ pub struct Intake {
     open_envelopes: HashMap<Hash, OpenEnvelope>,
     queue: FairQueue,
     own_stream: OwnStream,
-    streams: Streams,
     recent_blocks: RecentBlocks,
     review: ReviewState,
     /// The sequencers that are building blocks, or are about to.
     builders: Vec<NodeIndex>,
     /// The sequencer that is expected to lead after them.
     successor: Option<NodeIndex>,
-    last_built_hash: Option<Hash>,
     has_built_block: bool,
     /// One block that is not final, and the time of the first step after its execution.
     timed_block: Option<(Arc<RecentBlock>, Option<u64>)>,
     /// The work of the next step: blocks whose receipts are due, and the clients that get answers or more credit.
-    final_blocks: Vec<(Arc<Block>, FinalityProof)>,
+    final_blocks: Vec<Arc<RecentBlock>>,
     answers: BTreeMap<ClientId, Vec<(Request, Answer)>>,
     messages: Vec<(NodeIndex, StreamMessage)>,
     waker: Option<Waker>,
@@ -119,15 +123,13 @@ impl Intake {
             limits,
             credits: Credits::new(limits),
             announced_credit: 0,
-            open_envelopes: HashMap::new(),
+            open_envelopes: HashMap::default(),
             queue: FairQueue::default(),
             own_stream: OwnStream::new(limits, session),
-            streams: Streams::new(limits),
             recent_blocks: RecentBlocks::default(),
             review: ReviewState::default(),
             builders: Vec::new(),
             successor: None,
-            last_built_hash: None,
             has_built_block: false,
             timed_block: None,
             final_blocks: Vec::new(),
@@ -140,11 +142,6 @@ impl Intake {
             finality_us: 0,
             has_unannounced_leader: false,
         }
-    }
-
-    /// `waker` is called whenever `Replica::run_intake_step` has work before its last deadline.
-    pub fn set_waker(&mut self, waker: Waker) {
-        self.waker = Some(waker);
     }
 
     fn request_step(&self) {
@@ -196,15 +193,17 @@ impl Intake {
         }
         if let Some((block, envelope_index)) = self.recent_blocks.find_final_envelope(&hashed.hash) {
             self.list_answers(client).push((request, Answer::Receipt { block, envelope_index }));
-        } else if let Some(open) = self.open_envelopes.get_mut(&hashed.hash) {
-            open.requests.push(request);
-        } else {
-            let queue_key = Some(self.queue.push_envelope(request.token, hashed.clone()));
-            self.review.add_envelope(hashed.hash);
-            self.open_envelopes
-                .insert(hashed.hash, OpenEnvelope { hashed, requests: vec![request], queue_key });
-            if was_queue_empty {
-                self.request_step();
+            return Ok(());
+        }
+        match self.open_envelopes.entry(hashed.hash) {
+            Entry::Occupied(entry) => entry.into_mut().requests.push(request),
+            Entry::Vacant(entry) => {
+                let queue_key = Some(self.queue.push_envelope(request.token, hashed.clone()));
+                self.review.add_envelope(hashed.hash);
+                entry.insert(OpenEnvelope { hashed, requests: [request].into(), queue_key });
+                if was_queue_empty {
+                    self.request_step();
+                }
             }
         }
         Ok(())
@@ -230,13 +229,9 @@ impl Intake {
         self.answer_envelope(hash, || Answer::Refusal(refusal.clone()));
     }
 
-    /// `builders` are sent the stream, and the leader comes first. `successor` is sent it while the leader is stalled.
-    pub fn set_builders(&mut self, mut builders: Vec<NodeIndex>, successor: Option<NodeIndex>) {
+    fn set_builders(&mut self, mut builders: Vec<NodeIndex>, successor: Option<NodeIndex>) {
         builders.dedup();
         if builders != self.builders || successor != self.successor {
-            if builders.contains(&self.node) && !self.is_builder() {
-                self.streams.rewind_streams();
-            }
             let is_new = |leader| !self.builders.is_empty() && !self.builders.contains(leader);
             self.has_unannounced_leader |= builders.first().is_some_and(is_new);
             self.own_stream.is_leading = builders.first() == Some(&self.node);
@@ -245,74 +240,15 @@ impl Intake {
         }
     }
 
-    fn is_builder(&self) -> bool {
-        self.builders.contains(&self.node)
-    }
-
-    /// Returns what the core gets as its pending operations.
-    pub fn get_untaken_weight(&self) -> usize {
-        self.streams.get_untaken_weight()
-    }
-
-    /// Returns whether the core should be told the untaken weight.
-    fn apply_update(
-        &mut self,
-        origin: NodeIndex,
-        position: StreamPosition,
-        batch: Option<&message::Batch>,
-    ) -> bool {
-        let count_steps = |streams: &Streams| streams.get_untaken_weight().div_ceil(REPORT_STEP_WEIGHT);
-        // Closed batches go first, so that they cannot hide the arrival of a new one.
-        self.streams.apply_update(origin, position, None, self.now_us);
-        let previous_steps = count_steps(&self.streams);
-        self.streams.apply_update(origin, position, batch, self.now_us);
-        self.is_builder() && count_steps(&self.streams) > previous_steps
-    }
-
-    /// Returns the envelopes for a child of the parent, each with its origin. `excluded` holds those that it has already.
-    /// An envelope for which `is_current` is false takes no space.
-    pub(crate) fn take_envelopes(
-        &mut self,
-        (parent_height, parent_hash): (u64, Hash),
-        space: BlockSpace,
-        mut excluded: HashSet<Hash>,
-        is_current: impl Fn(&Envelope) -> bool,
-    ) -> Vec<(NodeIndex, Arc<HashedEnvelope>)> {
-        self.recent_blocks.roll_back(parent_height, parent_hash);
-        if self.last_built_hash.take() != Some(parent_hash) {
-            self.streams.rewind_streams();
-        }
-        let preferred_origin = self.review.has_priority(self.now_us).then_some(self.node);
-        self.streams.take_envelopes(space, preferred_origin, |hashed| {
-            !self.recent_blocks.contains_envelope(&hashed.hash)
-                && is_current(&hashed.envelope)
-                && excluded.insert(hashed.hash)
-        })
-    }
-
-    pub(crate) fn record_forgery(&mut self, origin: NodeIndex) {
-        if origin != self.node {
-            tracing::warn!(origin, "ignoring the stream of a sequencer that sent a forged envelope");
-            self.streams.ignore_origin(origin, self.now_us);
-        }
-    }
-
     /// Follows the executor, whose tip is now `recent`.
-    pub(crate) fn record_block(&mut self, recent: Arc<RecentBlock>, is_built_locally: bool) {
-        self.last_built_hash = is_built_locally.then(|| recent.get_block().get_hash());
+    fn record_block(&mut self, recent: Arc<RecentBlock>, is_built_locally: bool) {
         // A liar could show a block just before its certificate, so other leaders' count only until the first own term.
         self.has_built_block |= is_built_locally;
         if is_built_locally == self.has_built_block && self.timed_block.is_none() {
             self.timed_block = Some((recent.clone(), None));
-            self.request_step();
         }
         self.record_tip_weights(&recent);
         self.recent_blocks.push_block(recent);
-    }
-
-    /// The executor has built or executed a block in `duration_us`.
-    pub fn record_execution_time(&mut self, block_weight: usize, duration_us: u64) {
-        self.own_stream.window.record_execution_time(block_weight, duration_us);
     }
 
     /// Receipts would bring it too late: a stalled stream gets none until the end of the honest term.
@@ -326,9 +262,29 @@ impl Intake {
             }
         }
     }
+}
 
-    pub(crate) fn record_finality(&mut self, block: Arc<Block>, proof: FinalityProof) {
-        self.final_blocks.push((block, proof));
-        self.request_step();
+impl Replica {
+    /// A sequencer calls it once, before its first client connects. `session` must differ between its starts.
+    pub fn configure_intake(&self, limits: IntakeLimits, session: u64) {
+        *self.intake.lock() = Intake::new(self.node, limits, session);
+        self.streams.reset_streams(limits);
+    }
+
+    /// `waker` is called whenever `run_intake_step` has work before its last deadline. Call it once.
+    pub fn set_intake_waker(&self, waker: Waker) {
+        self.intake.lock().waker = Some(waker.clone());
+        self.intake_events.set_waker(waker);
+    }
+
+    /// `builders` are sent the stream, and the leader comes first. `successor` is sent it while the leader is stalled.
+    pub fn set_builders(&self, builders: Vec<NodeIndex>, successor: Option<NodeIndex>) {
+        self.streams.set_builder_role(builders.contains(&self.node));
+        self.intake.lock().set_builders(builders, successor);
+    }
+
+    /// Returns what the core gets as its pending operations. It takes no lock.
+    pub fn get_untaken_weight(&self) -> usize {
+        self.streams.get_untaken_weight()
     }
 }

@@ -14,9 +14,10 @@ use attestlog_types::{
 };
 use parking_lot::{Mutex, RwLock};
 
+use crate::intake::{IntakeEvents, SharedStreams};
 use crate::{FinalChain, Intake, IntakeLimits, Requester, TraceHook};
 
-/// Lock order: `ledger`, then any one of the others.
+/// Lock order: `ledger`, then `intake`, then any one of the others.
 pub struct Replica {
     pub genesis: Arc<Genesis>,
     pub node: NodeIndex,
@@ -26,8 +27,10 @@ pub struct Replica {
     /// `None` while the state is being loaded or downloaded. Its final height never exceeds `chain`'s.
     pub ledger: RwLock<Option<Ledger>>,
     pub chain: FinalChain,
-    /// Only a sequencer uses it.
+    /// Only a sequencer uses these three.
     pub intake: Mutex<Intake>,
+    pub(crate) streams: SharedStreams,
+    pub(crate) intake_events: IntakeEvents,
     pub trace_hook: TraceHook,
     pub stated_logs: Mutex<BTreeMap<NodeIndex, StatedLog>>,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
@@ -46,6 +49,8 @@ impl Replica {
         Self {
             final_signers: Mutex::new(Arc::new(SignerTable::new(&genesis.signers))),
             intake: Mutex::new(Intake::new(membership.own.id, IntakeLimits::default(), 0)),
+            streams: SharedStreams::new(membership.own.id),
+            intake_events: IntakeEvents::default(),
             trace_hook: TraceHook::default(),
             stated_logs: Mutex::default(),
             genesis,
@@ -84,13 +89,8 @@ impl Replica {
                 descendants: blocks[index + 1..].iter().map(|descendant| *descendant.get_header()).collect(),
                 certificate: Some(certificate.clone()),
             };
-            self.intake.lock().record_finality(block.clone(), proof);
+            self.record_finality(block.clone(), proof);
         }
-    }
-
-    /// A sequencer calls it once, before its first client connects. `session` must differ between its starts.
-    pub fn configure_intake(&self, limits: IntakeLimits, session: u64) {
-        *self.intake.lock() = Intake::new(self.node, limits, session);
     }
 
     /// Returns this verifier's answer in a freshness round, or `None` if it must not count.

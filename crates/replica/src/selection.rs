@@ -2,54 +2,60 @@
 //!
 //! Nobody is told about an omitted envelope. Its origin finds the same reason, and refuses it.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use attestlog_ledger::Ledger;
-use attestlog_types::{Envelope, NodeIndex};
+use attestlog_types::wire::Refusal;
+use foldhash::HashSet;
+use rayon::ThreadPool;
 
 use crate::admission::{find_unpermitted_groups, has_new_id, iter_new_ids};
 use crate::builder::BlockRequest;
 use crate::duplicate_filter::find_superseded_envelopes;
-use crate::intake::BlockSpace;
+use crate::intake::{BlockSpace, verify_envelopes};
 use crate::{HashedEnvelope, Replica};
 
-/// Returns the envelopes with their origins. It makes every check but the signature's, so that a retry costs none.
+/// Returns the envelopes for a child of the ledger's tip, with verified signatures.
 pub(crate) fn select_envelopes(
     replica: &Replica,
     ledger: &Ledger,
     request: &BlockRequest,
-) -> (Vec<NodeIndex>, Vec<Arc<HashedEnvelope>>) {
-    let mut space =
-        BlockSpace::new(request.max_operations.min(ledger.count_free_entries(request.timestamp_us)));
-    let mut hashes = HashSet::new();
-    // In an overload the oldest envelopes can all have expired, and every block would be empty if they took its space.
-    let is_current = |envelope: &Envelope| {
-        ledger
-            .get_admitted_times(request.timestamp_us)
-            .iter_admitted_ids(envelope.get_operations())
-            .any(|id| id.is_some())
+    pool: Option<&ThreadPool>,
+) -> Vec<Arc<HashedEnvelope>> {
+    let timestamp_us = request.timestamp_us;
+    let mut space = BlockSpace::new(request.max_operations.min(ledger.count_free_entries(timestamp_us)));
+    // In an overload the oldest envelopes can all be expired or copies, and every block would be empty if they took its space.
+    let mut hashes = HashSet::default();
+    let mut is_new = |hashed: &HashedEnvelope| {
+        has_new_id(ledger, timestamp_us, hashed.envelope.get_operations()) && hashes.insert(hashed.hash)
     };
-    let required =
-        request.required_envelopes.iter().filter(|it| is_current(it)).cloned().map(HashedEnvelope::new);
-    let required =
-        required.filter(|hashed| hashes.insert(hashed.hash) && space.try_reserve(&hashed.envelope));
+    let required = request.required_envelopes.iter().cloned().map(HashedEnvelope::new);
+    let required = required.filter(|hashed| is_new(hashed) && space.try_reserve(&hashed.envelope));
     let mut candidates: Vec<_> = required.map(|hashed| (replica.node, hashed)).collect();
-    let parent = (ledger.get_tip().height, request.parent_hash);
-    candidates.extend(replica.intake.lock().take_envelopes(parent, space, hashes, is_current));
+    candidates.extend(replica.streams.take_envelopes(
+        request.parent_hash.into(),
+        timestamp_us,
+        space,
+        is_new,
+    ));
 
+    // The signature comes last, so that an envelope that is omitted for another reason costs none.
     let signers = ledger.get_signers();
     candidates.retain(|(_, hashed)| {
-        signers.get_signer(hashed.envelope.get_signer()).is_some_and(|signer| !signer.revoked)
+        signers.get_active_signer(hashed.envelope.get_signer()).is_some()
             && !request.quarantined_envelopes.contains(&hashed.hash)
-            && has_new_id(ledger, request.timestamp_us, hashed.envelope.get_operations())
             && find_unpermitted_groups(ledger, &hashed.envelope).is_none()
     });
-    let (mut origins, mut included): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
-    let list_new_ids = |operations| iter_new_ids(ledger, request.timestamp_us, operations);
+    let (origins, mut included): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
+    for (index, refusal) in verify_envelopes(&replica.genesis, &signers, &included, pool).into_iter().rev() {
+        included.remove(index);
+        if refusal == Refusal::InvalidSignature {
+            replica.streams.record_forgery(origins[index]);
+        }
+    }
+    let list_new_ids = |operations| iter_new_ids(ledger, timestamp_us, operations);
     for index in find_superseded_envelopes(&included, list_new_ids).into_iter().rev() {
-        origins.remove(index);
         included.remove(index);
     }
-    (origins, included)
+    included
 }

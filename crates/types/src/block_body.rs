@@ -32,9 +32,12 @@ pub struct BlockBody {
 }
 
 impl BlockBody {
-    pub fn from_envelopes(envelopes: &[Envelope]) -> Result<Self, DecodeError> {
-        let byte_count = envelopes.iter().map(|envelope| envelope.as_bytes().len()).sum();
-        let operation_count = envelopes.iter().map(|envelope| envelope.get_operations().len()).sum();
+    pub fn from_envelopes<'a>(
+        envelopes: impl IntoIterator<Item = &'a Envelope, IntoIter: ExactSizeIterator + Clone>,
+    ) -> Result<Self, DecodeError> {
+        let envelopes = envelopes.into_iter();
+        let byte_count = envelopes.clone().map(|envelope| envelope.as_bytes().len()).sum();
+        let operation_count = envelopes.clone().map(|envelope| envelope.get_operations().len()).sum();
         check_size(byte_count, operation_count)?;
         let mut bytes = Vec::with_capacity(byte_count);
         let mut operations = Vec::with_capacity(operation_count);

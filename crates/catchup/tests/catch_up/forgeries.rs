@@ -44,7 +44,7 @@ impl Fixture {
                 attestlog_ledger::compute_manifest(accounts, &genesis.signers).unwrap().compute_state_root();
         });
         let node = Node::start(&keys, 1, MemoryFileSystem::new(0));
-        node.replica.intake.lock().set_builders(vec![1], None);
+        node.replica.set_builders(vec![1], None);
         Self { keys, node, next_id: 0, batch_count: 0, now_us: 0 }
     }
 
@@ -89,7 +89,7 @@ impl Fixture {
         };
         self.batch_count += 1;
         self.get_replica().handle_stream_message(STANDBY, StreamMessage::Update { position, batch }, || {});
-        self.get_replica().intake.lock().get_untaken_weight() > 0
+        self.get_replica().get_untaken_weight() > 0
     }
 
     /// Submits `envelopes` as a client. Returns how many are refused as invalid.
@@ -108,7 +108,7 @@ impl Fixture {
     fn run_steps(&mut self, step_count: usize) {
         for _ in 0..step_count {
             self.now_us += SECOND_US;
-            self.get_replica().run_intake_step(self.now_us);
+            self.get_replica().run_intake_step(self.now_us, None);
         }
     }
 

@@ -14,6 +14,8 @@ pub struct HashedEnvelope {
     #[borsh(skip)]
     pub hash: Hash,
     pub envelope: Envelope,
+    #[borsh(skip)]
+    weight: usize,
     /// Its client had more to send than credit. Other envelopes overtake it, so that an overload delays those who cause it.
     pub(super) is_bulk: bool,
     /// The key under which this node has verified the signature. A signer's index would not do: it can name another
@@ -36,14 +38,15 @@ impl HashedEnvelope {
     }
 
     fn from_envelope(envelope: Envelope) -> Self {
-        Self { hash: envelope.compute_hash(), envelope, is_bulk: false, verified_key: OnceLock::new() }
+        let (hash, weight) = (envelope.compute_hash(), envelope.get_weight());
+        Self { hash, envelope, weight, is_bulk: false, verified_key: OnceLock::new() }
     }
 
     pub(crate) fn get_weight(&self) -> usize {
-        self.envelope.get_weight()
+        self.weight
     }
 
-    pub(crate) fn needs_verification(&self, signers: &SignerTable) -> bool {
+    fn needs_verification(&self, signers: &SignerTable) -> bool {
         let signer = signers.get_signer(self.envelope.get_signer());
         signer.is_some_and(|signer| self.verified_key.get() != Some(&signer.public_key))
     }

@@ -1,20 +1,20 @@
 //! Finds an envelope in the executor's chain: in the blocks that are not final, and in the last final ones.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use attestlog_types::wire::{ServerMessage, encode_frame};
-use attestlog_types::{Block, Hash};
+use attestlog_types::{Block, FinalityProof, Hash};
 use bytes::Bytes;
+use foldhash::HashMap;
 
 /// A copy of an envelope arrives within this time of the first. A later one is refused as logged, and looked up.
 const RETAINED_US: u64 = 2_000_000;
 const MAX_RETAINED_ENTRIES: u64 = 1 << 17;
 
-pub(crate) struct RecentBlock {
+pub(super) struct RecentBlock {
     block: Arc<Block>,
-    /// Of its envelopes.
-    pub(super) hashes: Vec<Hash>,
+    hashes: OnceLock<Vec<Hash>>,
     /// The frame of `ServerMessage::Finality`, once the block is final.
     pub(super) finality_frame: OnceLock<Bytes>,
 }
@@ -22,14 +22,20 @@ pub(crate) struct RecentBlock {
 impl RecentBlock {
     /// `hashes` are those of the block's envelopes, if the caller has them.
     pub fn new(block: Arc<Block>, hashes: Option<Vec<Hash>>) -> Arc<Self> {
-        let body = block.get_body();
-        let compute_hashes =
-            || body.get_envelopes().iter().map(|span| body.compute_envelope_hash(span)).collect();
-        Arc::new(Self {
-            hashes: hashes.unwrap_or_else(compute_hashes),
-            block,
-            finality_frame: OnceLock::new(),
+        let hashes = hashes.map_or_else(OnceLock::new, OnceLock::from);
+        Arc::new(Self { hashes, block, finality_frame: OnceLock::new() })
+    }
+
+    /// Returns the hashes of its envelopes, which the first call may have to compute.
+    pub(super) fn get_hashes(&self) -> &[Hash] {
+        let body = self.block.get_body();
+        self.hashes.get_or_init(|| {
+            body.get_envelopes().iter().map(|span| body.compute_envelope_hash(span)).collect()
         })
+    }
+
+    pub(super) fn set_finality(&self, proof: Box<FinalityProof>) {
+        let _ = self.finality_frame.set(encode_frame(&ServerMessage::Finality(proof)));
     }
 
     pub(super) fn get_block(&self) -> &Block {
@@ -86,14 +92,14 @@ impl RecentBlocks {
     pub fn push_block(&mut self, recent: Arc<RecentBlock>) {
         let height = recent.block.get_height();
         self.roll_back(height - 1, recent.block.get_header().parent_hash);
-        for (index, hash) in recent.hashes.iter().enumerate() {
+        for (index, hash) in recent.get_hashes().iter().enumerate() {
             self.locations.entry(*hash).or_insert((height, index));
         }
         self.blocks.push_back(recent);
     }
 
     /// Drops the blocks above the parent, or all if they are of another chain, as after a state sync.
-    pub fn roll_back(&mut self, parent_height: u64, parent_hash: Hash) {
+    fn roll_back(&mut self, parent_height: u64, parent_hash: Hash) {
         let is_dropped = |tip: &mut Arc<RecentBlock>| {
             tip.block.get_height() > parent_height || tip.block.get_hash() != parent_hash
         };
@@ -115,7 +121,7 @@ impl RecentBlocks {
     }
 
     fn remove_locations(&mut self, recent: &RecentBlock) {
-        for hash in &recent.hashes {
+        for hash in recent.get_hashes() {
             if let Some(location) = self.locations.remove(hash).filter(|it| it.0 != recent.block.get_height())
             {
                 self.locations.insert(*hash, location);

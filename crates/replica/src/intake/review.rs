@@ -9,7 +9,7 @@ use attestlog_types::Hash;
 use attestlog_types::wire::Refusal;
 
 use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US, PRIORITY_SHARE_COUNT};
-use super::{HashedEnvelope, Intake, RecentBlock};
+use super::{HashedEnvelope, Intake, RecentBlock, SharedStreams};
 use crate::Executor;
 use crate::admission::{check_ids, find_unpermitted_groups};
 
@@ -24,17 +24,11 @@ pub(super) struct ReviewState {
     tip_weight: usize,
     /// Decaying sums over the last blocks: of this sequencer's envelopes, and of all.
     recent_weights: (usize, usize),
-    priority_end_us: u64,
 }
 
 impl ReviewState {
     pub fn add_envelope(&mut self, hash: Hash) {
         self.unreviewed.extend((self.unreviewed.len() < MAX_UNREVIEWED_ENVELOPES).then_some(hash));
-    }
-
-    /// Whether this sequencer, if it leads, gives its own stream `PRIORITY_SHARE_COUNT` shares.
-    pub fn has_priority(&self, now_us: u64) -> bool {
-        now_us < self.priority_end_us
     }
 }
 
@@ -50,12 +44,16 @@ impl Intake {
             hashes.extend(self.own_stream.iter_envelopes().map(|(hashed, _)| hashed.hash));
         }
         let is_window_full = self.own_stream.get_room() == 0;
-        let waiting =
-            hashes.iter().filter(|hash| self.is_waiting(hash)).map(|hash| &self.open_envelopes[hash]);
+        let open = hashes.iter().filter_map(|hash| self.open_envelopes.get(hash));
+        let waiting = open.filter(|open| !self.recent_blocks.contains_envelope(&open.hashed.hash));
         waiting.map(|open| (open.hashed.clone(), is_window_full && open.queue_key.is_some())).collect()
     }
 
-    fn find_overdue_envelope(&mut self, search: &OverdueSearch) -> Option<OverdueEnvelope> {
+    fn find_overdue_envelope(
+        &mut self,
+        search: &OverdueSearch,
+        streams: &SharedStreams,
+    ) -> Option<OverdueEnvelope> {
         let tip_hash = self.recent_blocks.get_tip().map(|tip| tip.get_block().get_hash());
         let has_new_block = mem::replace(&mut self.review.tip_hash, tip_hash) != tip_hash;
         let (oldest, append_us) = self
@@ -64,7 +62,7 @@ impl Intake {
             .find(|(hashed, _)| self.open_envelopes.contains_key(&hashed.hash))?;
         let wait_us = search.now_us.saturating_sub(append_us);
         if wait_us >= PRIORITY_DELAY_US + search.block_interval_us {
-            self.review.priority_end_us = search.now_us + 2 * PRIORITY_DELAY_US;
+            streams.prefer_own_stream(search.now_us + 2 * PRIORITY_DELAY_US);
         }
         let is_overdue = |(_, append_us): &(_, u64)| {
             search.view_start_us.max(*append_us) + search.timeout_us + search.block_interval_us
@@ -81,8 +79,8 @@ impl Intake {
         }
         let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();
         // The builder skipped it for a reason that has passed, such as a wrong clock, and no other leader may follow.
-        if self.own_stream.is_leading && self.is_waiting(&oldest.hash) && self.get_untaken_weight() == 0 {
-            self.last_built_hash = None;
+        if self.own_stream.is_leading && self.is_waiting(&oldest.hash) && streams.get_untaken_weight() == 0 {
+            streams.request_rewind();
         }
         Some(OverdueEnvelope { envelope, blames_leader: omitted.is_some() })
     }
@@ -96,7 +94,7 @@ impl Intake {
     }
 
     pub(super) fn record_tip_weights(&mut self, tip: &RecentBlock) {
-        let own_envelopes = tip.hashes.iter().filter_map(|hash| self.open_envelopes.get(hash));
+        let own_envelopes = tip.get_hashes().iter().filter_map(|hash| self.open_envelopes.get(hash));
         let own_weight: usize = own_envelopes.map(|open| open.hashed.get_weight()).sum();
         let ReviewState { tip_weight, recent_weights: (own_sum, total_sum), .. } = &mut self.review;
         *tip_weight = tip.get_weight();
@@ -113,12 +111,20 @@ impl Executor {
     pub(crate) fn find_overdue_envelope(&mut self, search: OverdueSearch) -> Option<OverdueEnvelope> {
         self.last_search = Some(search.clone());
         self.review_envelopes(true);
-        self.replica.intake.lock().find_overdue_envelope(&search)
+        self.replica.apply_intake_events().find_overdue_envelope(&search, &self.replica.streams)
     }
 
     fn review_envelopes(&mut self, includes_stream: bool) {
         let Some(search) = &self.last_search else { return };
-        let envelopes = self.replica.intake.lock().take_unreviewed(includes_stream);
+        // New envelopes can wait for the next call, and the executor should not wait for the lock.
+        let intake = if includes_stream {
+            Some(self.replica.apply_intake_events())
+        } else {
+            self.replica.intake.try_lock()
+        };
+        let Some(envelopes) = intake.map(|mut intake| intake.take_unreviewed(includes_stream)) else {
+            return;
+        };
         let published_end = self.replica.chain.get_head().get_end_position();
         let ledger_guard = self.replica.ledger.read();
         let Some(ledger) = ledger_guard.as_ref().filter(|_| !envelopes.is_empty()) else { return };
@@ -145,11 +151,15 @@ impl Executor {
             refusals.extend(refusal.map(|refusal| (hashed.hash, refusal)));
         }
         drop(ledger_guard);
-        let mut intake = self.replica.intake.lock();
+        if refusals.is_empty() {
+            return;
+        }
+        // An envelope of a block that was still queued as an event counts as logged above, and must get its receipt.
+        let mut intake = self.replica.apply_intake_events();
         for (hash, refusal) in refusals {
             // Once in the stream, it would enter a block beside its replacement.
             let is_queued = intake.open_envelopes.get(&hash).is_some_and(|open| open.queue_key.is_some());
-            if is_queued || !matches!(refusal, Refusal::PartlyLogged { .. }) {
+            if intake.is_waiting(&hash) && (is_queued || !matches!(refusal, Refusal::PartlyLogged { .. })) {
                 intake.refuse_envelope(&hash, refusal);
             }
         }

@@ -3,21 +3,26 @@
 use std::mem;
 use std::sync::Arc;
 
-use attestlog_ledger::SignerTable;
+use attestlog_ledger::{SignerTable, run_concurrently};
 use attestlog_types::trace::EnvelopeEvent;
 use attestlog_types::wire::{Availability, Refusal, ServerMessage, encode_frame};
-use attestlog_types::{Block, FinalityProof, NodeIndex};
+use attestlog_types::{Block, NodeIndex};
+use rayon::ThreadPool;
 
 use super::envelope::{HashedEnvelope, verify_envelopes};
 use super::limits::{BATCH_INTERVAL_US, MAX_BATCH_WEIGHT, MAX_EARLY_WEIGHT, REPAIR_INTERVAL_US, STALL_US};
-use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage};
+use super::message::Batch;
+use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage, StreamPosition};
 use crate::{Replica, TraceHook};
+
+/// Verifying fewer signatures takes less time than waking the pool.
+const MIN_POOLED_SIGNATURES: usize = 64;
 
 /// What the caller of `Replica::run_intake_step` must do.
 #[derive(Debug)]
 pub struct IntakeStep {
     pub messages: Vec<(NodeIndex, StreamMessage)>,
-    /// The core must be told `Intake::get_untaken_weight`.
+    /// The core must be told `Replica::get_untaken_weight`.
     pub has_new_weight: bool,
     /// The latest monotonic time of the next step.
     pub deadline_us: u64,
@@ -120,24 +125,49 @@ impl Intake {
         envelopes
     }
 
-    fn finish_step(&mut self, envelopes: Vec<Arc<HashedEnvelope>>) -> IntakeStep {
-        let mut has_new_weight = self.apply_update(self.node, self.own_stream.get_position(), None);
+    /// Queues the receipts of the final blocks, whichever sequencer built them. Returns the blocks that they displace.
+    fn answer_final_blocks(&mut self, now_us: u64) -> Vec<Arc<RecentBlock>> {
+        let mut old_blocks = Vec::new();
+        for recent in mem::take(&mut self.final_blocks) {
+            self.own_stream.record_final_block(recent.get_weight());
+            (self.finality_us, self.has_unannounced_leader) = (now_us, false);
+            self.time_final_block(recent.get_block(), now_us);
+            for (envelope_index, hash) in recent.get_hashes().iter().enumerate() {
+                self.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });
+            }
+            old_blocks.extend(self.recent_blocks.drop_old_blocks(recent.get_block()));
+        }
+        old_blocks
+    }
+
+    /// Returns the updates of the own stream, for this sequencer's builder.
+    fn append_batches(
+        &mut self,
+        envelopes: Vec<Arc<HashedEnvelope>>,
+    ) -> Vec<(StreamPosition, Option<Batch>)> {
+        let mut updates = vec![(self.own_stream.get_position(), None)];
         let (bulk, sparse): (Vec<_>, Vec<_>) = envelopes.into_iter().partition(|hashed| hashed.is_bulk);
         for batch in [sparse, bulk].into_iter().filter(|batch| !batch.is_empty()).map(Arc::new) {
             self.own_stream.append_batch(batch.clone(), self.now_us);
-            has_new_weight |= self.apply_update(self.node, self.own_stream.get_position(), Some(&batch));
+            updates.push((self.own_stream.get_position(), Some(batch)));
         }
+        updates
+    }
+
+    /// Also returns whether a repair is due.
+    fn finish_step(&mut self) -> (IntakeStep, bool) {
         let mut messages = mem::take(&mut self.messages);
         let stall_us = self.find_stall_time_us();
         messages.extend(self.take_unsent_batches(stall_us <= self.now_us));
-        if self.now_us >= self.next_repair_us {
+        let is_repair_due = self.now_us >= self.next_repair_us;
+        if is_repair_due {
             self.next_repair_us = self.now_us + REPAIR_INTERVAL_US;
             messages.extend(self.own_stream.list_announcements());
-            messages.extend(self.streams.repair_streams(self.now_us));
         }
         let batch_us = if self.has_next_batch() { self.next_batch_us } else { u64::MAX };
         let stall_us = if stall_us > self.now_us { stall_us } else { u64::MAX };
-        IntakeStep { messages, has_new_weight, deadline_us: self.next_repair_us.min(batch_us).min(stall_us) }
+        let deadline_us = self.next_repair_us.min(batch_us).min(stall_us);
+        (IntakeStep { messages, has_new_weight: false, deadline_us }, is_repair_due)
     }
 
     /// Returns when the leader counts as stalled, unless a block becomes final. It never does while the window holds
@@ -166,12 +196,10 @@ impl Intake {
 
 impl Replica {
     /// Only one thread of a sequencer calls it. `now_us` is monotonic.
-    pub fn run_intake_step(&self, now_us: u64) -> IntakeStep {
-        let final_blocks = mem::take(&mut self.intake.lock().final_blocks);
-        let old_blocks: Vec<_> =
-            final_blocks.into_iter().map(|(block, proof)| self.answer_block(block, proof, now_us)).collect();
+    pub fn run_intake_step(&self, now_us: u64, pool: Option<&ThreadPool>) -> IntakeStep {
         let committee = self.get_committee();
-        let mut intake = self.intake.lock();
+        let mut intake = self.apply_intake_events();
+        let old_blocks = intake.answer_final_blocks(now_us);
         let elapsed_us = now_us.saturating_sub(mem::replace(&mut intake.now_us, now_us));
         intake.timed_block.iter_mut().for_each(|(_, start_us)| *start_us = start_us.or(Some(now_us)));
         let has_queue = !intake.queue.is_empty();
@@ -182,37 +210,35 @@ impl Replica {
         intake.close_batches();
         let (replies, mut envelopes) = (intake.take_replies(), intake.take_next_batch());
         drop(intake);
-        replies.into_iter().for_each(|reply| reply.send_frames(&self.trace_hook));
         self.trace_hook.report_envelopes(&envelopes, EnvelopeEvent::Dequeued);
-        self.refuse_invalid_envelopes(&mut envelopes);
+        let pool = pool.filter(|_| envelopes.len() >= MIN_POOLED_SIGNATURES);
+        run_concurrently(
+            pool,
+            usize::MAX,
+            || replies.into_iter().for_each(|reply| reply.send_frames(&self.trace_hook)),
+            || self.refuse_invalid_envelopes(&mut envelopes, pool),
+        );
         self.trace_hook.report_envelopes(&envelopes, EnvelopeEvent::Verified);
         drop(old_blocks);
-        self.intake.lock().finish_step(envelopes)
-    }
-
-    /// Queues the receipts of the final `block`, whichever sequencer built it. Returns the blocks that it displaces.
-    fn answer_block(&self, block: Arc<Block>, proof: FinalityProof, now_us: u64) -> Vec<Arc<RecentBlock>> {
-        let known = self.intake.lock().recent_blocks.find_block(block.get_height()).cloned();
-        let known = known.filter(|recent| recent.get_block().get_hash() == block.get_hash());
-        let recent = known.unwrap_or_else(|| RecentBlock::new(block.clone(), None));
-        let _ = recent.finality_frame.set(encode_frame(&ServerMessage::Finality(Box::new(proof))));
         let mut intake = self.intake.lock();
-        intake.own_stream.record_final_block(recent.get_weight());
-        (intake.finality_us, intake.has_unannounced_leader) = (now_us, false);
-        intake.time_final_block(&block, now_us);
-        for (envelope_index, hash) in recent.hashes.iter().enumerate() {
-            intake.answer_envelope(hash, || Answer::Receipt { block: recent.clone(), envelope_index });
+        let updates = intake.append_batches(envelopes);
+        let (mut step, is_repair_due) = intake.finish_step();
+        drop(intake);
+        step.messages.extend(self.streams.advance_time(now_us, is_repair_due));
+        for (position, batch) in updates {
+            step.has_new_weight |=
+                self.streams.apply_update(self.node, position, batch.as_ref()).is_reportable;
         }
-        intake.recent_blocks.drop_old_blocks(&block)
+        step
     }
 
     /// A final signer keeps its key, so what passes here is no forgery at any other honest node.
-    fn refuse_invalid_envelopes(&self, envelopes: &mut Vec<Arc<HashedEnvelope>>) {
+    fn refuse_invalid_envelopes(&self, envelopes: &mut Vec<Arc<HashedEnvelope>>, pool: Option<&ThreadPool>) {
         if envelopes.is_empty() {
             return;
         }
         let signers = self.get_final_signers();
-        let mut invalid = verify_envelopes(&self.genesis, &signers, envelopes, None);
+        let mut invalid = verify_envelopes(&self.genesis, &signers, envelopes, pool);
         let is_unknown =
             |index: &usize| signers.get_signer(envelopes[*index].envelope.get_signer()).is_none();
         invalid.extend((0..envelopes.len()).filter(is_unknown).map(|index| (index, Refusal::UnknownSigner)));
@@ -233,28 +259,26 @@ impl Replica {
     }
 
     /// Handles a message of the sequencer `peer`, on the thread that received it. It calls `report_weight` if the core
-    /// must be told `Intake::get_untaken_weight`.
+    /// must be told `Replica::get_untaken_weight`.
     pub fn handle_stream_message(
         &self,
         peer: NodeIndex,
         message: StreamMessage,
         report_weight: impl FnOnce(),
     ) {
-        let mut intake = self.intake.lock();
         let (position, batch) = match message {
             StreamMessage::Update { position, batch } => (position, batch),
             StreamMessage::Request { session, numbers } => {
+                let mut intake = self.intake.lock();
                 let now_us = intake.now_us;
                 let updates = intake.own_stream.answer_request(peer, session, numbers, now_us);
                 intake.messages.extend(updates.into_iter().map(|update| (peer, update)));
                 return intake.request_step();
             }
         };
-        let previous_weight = intake.get_untaken_weight();
-        let has_new_weight = intake.apply_update(peer, position, batch.as_ref());
-        let is_light = (previous_weight + 1..=MAX_EARLY_WEIGHT).contains(&intake.get_untaken_weight());
-        drop(intake);
-        if has_new_weight {
+        let change = self.streams.apply_update(peer, position, batch.as_ref());
+        let is_light = (change.previous_weight + 1..=MAX_EARLY_WEIGHT).contains(&change.weight);
+        if change.is_reportable {
             report_weight();
         }
         // This only saves the builder time. It still finds each forgery, and ignores that stream.

@@ -46,7 +46,7 @@ struct Stream {
     batches: BTreeMap<u64, (Batch, usize)>,
     weight: usize,
     /// By `is_bulk` and number, the batches that the builder has not finished, each with the index of its next envelope.
-    untaken: BTreeMap<(bool, u64), usize>,
+    untaken: BTreeMap<(bool, u64), (Batch, usize)>,
     untaken_weight: usize,
     /// When its next envelope is due, in the virtual time of all streams.
     start_time: u64,
@@ -58,29 +58,32 @@ struct Stream {
 
 impl Stream {
     fn peek_envelope(&self) -> Option<&Arc<HashedEnvelope>> {
-        self.untaken.first_key_value().map(|((_, number), index)| &self.batches[number].0[*index])
+        self.untaken.first_key_value().map(|(_, (batch, index))| &batch[*index])
     }
 
     fn pop_envelope(&mut self) {
         let Some(mut entry) = self.untaken.first_entry() else { return };
-        let batch = &self.batches[&entry.key().1].0;
-        self.untaken_weight -= batch[*entry.get()].get_weight();
-        *entry.get_mut() += 1;
-        if *entry.get() == batch.len() {
+        let (batch, index) = entry.get_mut();
+        self.untaken_weight -= batch[*index].get_weight();
+        *index += 1;
+        if *index == batch.len() {
             entry.remove();
         }
     }
 
-    fn drop_closed_batches(&mut self) {
+    fn remove_closed_batches(&mut self) -> Vec<Batch> {
+        let mut closed = Vec::new();
         while let Some(entry) =
             self.batches.first_entry().filter(|it| *it.key() < self.position.first_open_number)
         {
             let (number, (batch, weight)) = entry.remove_entry();
             self.weight -= weight;
-            if let Some(index) = self.untaken.remove(&(batch[0].is_bulk, number)) {
+            if let Some((_, index)) = self.untaken.remove(&(batch[0].is_bulk, number)) {
                 self.untaken_weight -= batch[index..].iter().map(|hashed| hashed.get_weight()).sum::<usize>();
             }
+            closed.push(batch);
         }
+        closed
     }
 }
 
@@ -101,17 +104,16 @@ impl Streams {
         self.streams.values().map(|stream| stream.untaken_weight).sum()
     }
 
-    /// Keeps `batch` if it is new and fits into the window.
-    pub fn apply_update(
+    /// Returns the batches that `position` closes.
+    pub fn advance_position(
         &mut self,
         origin: NodeIndex,
         position: StreamPosition,
-        batch: Option<&Batch>,
         now_us: u64,
-    ) {
+    ) -> Vec<Batch> {
         let stream = self.streams.entry(origin).or_default();
         if stream.is_ignored {
-            return;
+            return Vec::new();
         }
         if stream.position.session != position.session {
             *stream = Stream { position, start_time: stream.start_time, ..Stream::default() };
@@ -119,15 +121,20 @@ impl Streams {
         stream.update_us = now_us;
         stream.position.first_open_number = stream.position.first_open_number.max(position.first_open_number);
         stream.position.end_number = stream.position.end_number.max(position.end_number);
-        stream.drop_closed_batches();
-        let Some((batch, number)) = batch.zip(position.end_number.checked_sub(1)) else { return };
+        stream.remove_closed_batches()
+    }
+
+    /// Keeps `batch` if it is new and fits into the window. `advance_position` must precede it.
+    pub fn add_batch(&mut self, origin: NodeIndex, position: StreamPosition, batch: &Batch) {
+        let stream = self.streams.get_mut(&origin).filter(|stream| !stream.is_ignored);
+        let Some((stream, number)) = stream.zip(position.end_number.checked_sub(1)) else { return };
         let weight = batch.iter().map(|hashed| hashed.get_weight()).sum();
         let is_accepted = number >= stream.position.first_open_number
             && !stream.batches.contains_key(&number)
             && stream.weight + weight <= self.limits.get_max_received_weight();
         if is_accepted {
             stream.batches.insert(number, (batch.clone(), weight));
-            stream.untaken.insert((batch[0].is_bulk, number), 0);
+            stream.untaken.insert((batch[0].is_bulk, number), (batch.clone(), 0));
             stream.weight += weight;
             stream.untaken_weight += weight;
             stream.start_time = stream.start_time.max(self.virtual_time);
@@ -137,10 +144,7 @@ impl Streams {
     /// For an origin that has sent a forgery, which an honest one would have found itself.
     pub fn ignore_origin(&mut self, origin: NodeIndex, now_us: u64) {
         let ignored = Stream { is_ignored: true, update_us: now_us, ..Stream::default() };
-        if self.streams.insert(origin, ignored).is_none_or(|previous| !previous.is_ignored) {
-            // The builder may have dropped a valid envelope of another stream, because a forgery had its ids.
-            self.rewind_streams();
-        }
+        self.streams.insert(origin, ignored);
     }
 
     /// Drops the streams of silent origins, and returns the requests for the batches that the others have sent in vain.
@@ -159,8 +163,11 @@ impl Streams {
     /// Makes the builder examine every open envelope again, because the blocks that took some may be abandoned.
     pub fn rewind_streams(&mut self) {
         for stream in self.streams.values_mut() {
-            stream.untaken =
-                stream.batches.iter().map(|(number, (batch, _))| ((batch[0].is_bulk, *number), 0)).collect();
+            stream.untaken = stream
+                .batches
+                .iter()
+                .map(|(number, (batch, _))| ((batch[0].is_bulk, *number), (batch.clone(), 0)))
+                .collect();
             (stream.untaken_weight, stream.start_time) = (stream.weight, self.virtual_time);
         }
     }

@@ -45,7 +45,7 @@ impl IntakeThread {
     pub fn start(replica: &Replica) -> Option<Self> {
         (replica.role == Role::Sequencer).then(|| {
             let wake_flag = Arc::new(WakeFlag(AtomicBool::new(true)));
-            replica.intake.lock().set_waker(Waker::from(wake_flag.clone()));
+            replica.set_intake_waker(Waker::from(wake_flag.clone()));
             Self { wake_flag, timer: Timer::default(), flood_client: None }
         })
     }
@@ -65,7 +65,7 @@ impl NodeRuntime {
             return Ok(());
         }
         let now_us = machine.read_clocks(world).monotonic_us;
-        let (step, signature_count) = count_signatures(|| self.replica.run_intake_step(now_us));
+        let (step, signature_count) = count_signatures(|| self.replica.run_intake_step(now_us, None));
         world.charge_signatures(machine.index, Thread::Clients, signature_count);
         intake.timer.schedule_at(machine, world, step.deadline_us, Task::Intake);
         for (peer, message) in step.messages.into_iter().filter(|(peer, _)| *peer != PADDING_ORIGIN) {

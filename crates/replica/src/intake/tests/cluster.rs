@@ -145,7 +145,7 @@ impl Cluster {
     pub fn set_builders(&self, builders: &[NodeIndex], successor: Option<NodeIndex>) {
         SEQUENCERS
             .into_iter()
-            .for_each(|node| self.lock_intake(node).set_builders(builders.into(), successor));
+            .for_each(|node| self.get_replica(node).set_builders(builders.into(), successor));
     }
 
     pub fn connect_client(&self, node: NodeIndex, token: TokenId) -> Client {
@@ -179,7 +179,7 @@ impl Cluster {
     pub fn run_step(&mut self) -> Vec<(NodeIndex, NodeIndex, StreamMessage)> {
         self.now_us += BATCH_INTERVAL_US;
         let run_node = |node| {
-            let messages = self.get_replica(node).run_intake_step(self.now_us).messages;
+            let messages = self.get_replica(node).run_intake_step(self.now_us, None).messages;
             messages.into_iter().map(move |(recipient, message)| (node, recipient, message))
         };
         SEQUENCERS.into_iter().flat_map(run_node).collect()

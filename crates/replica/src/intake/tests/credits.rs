@@ -79,7 +79,7 @@ fn held_stream_collects_its_backlog_in_the_queue_until_its_term() {
         cluster.set_leader(2);
         let mut client = cluster.connect_client(1, 0);
         cluster.advance_time(2_000);
-        cluster.lock_intake(1).record_execution_time(size, execution_us);
+        cluster.get_replica(1).record_execution_time(size, execution_us);
         for step in 0..200 {
             spend_credit(&mut cluster, &mut client);
             cluster.advance_time(10_000);

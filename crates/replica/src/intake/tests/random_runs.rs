@@ -122,10 +122,11 @@ fn every_admitted_envelope_is_answered_once_and_returns_its_credit() {
         (0..400).for_each(|_| run.run_event());
         run.drain_intakes();
         run.check_answers();
-        for intake in SEQUENCERS.map(|node| run.cluster.lock_intake(node)) {
+        for replica in SEQUENCERS.map(|node| run.cluster.get_replica(node)) {
+            let intake = replica.intake.lock();
             let statistics = intake.get_statistics();
             assert_eq!((statistics.queued_operations, statistics.stream_weight), (0, 0));
-            assert_eq!(intake.get_untaken_weight(), 0);
+            assert_eq!(replica.get_untaken_weight(), 0);
             assert!(intake.credits.is_idle());
         }
     }

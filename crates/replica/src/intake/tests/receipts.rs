@@ -11,7 +11,7 @@ fn forgery_of_a_client_is_refused_before_it_enters_the_stream() {
     client.submit_envelope(&cluster.forge_envelope(&envelope), 0).unwrap();
     client.submit_envelope(&envelope, 0).unwrap();
     cluster.advance_time(1_000);
-    assert_eq!(cluster.lock_intake(1).get_untaken_weight(), UNIT_WEIGHT);
+    assert_eq!(cluster.get_replica(1).get_untaken_weight(), UNIT_WEIGHT);
     assert_eq!(cluster.commit_block(1000), envelope.get_operations());
     assert_eq!(client.list_answers(&cluster.final_blocks), [(0, Err(Refusal::InvalidSignature)), (1, Ok(1))]);
 }

@@ -69,7 +69,9 @@ fn create_streams(envelope_counts: [usize; 3]) -> Streams {
     let (mut cluster, mut streams) = (Cluster::new(), Streams::new(LIMITS));
     for (origin, count) in (0..).zip(envelope_counts) {
         let batch = Arc::new((0..count).map(|_| HashedEnvelope::new(cluster.sign_transfers(1))).collect());
-        streams.apply_update(origin, StreamPosition { end_number: 1, ..Default::default() }, Some(&batch), 0);
+        let position = StreamPosition { end_number: 1, ..Default::default() };
+        streams.advance_position(origin, position, 0);
+        streams.add_batch(origin, position, &batch);
     }
     streams
 }

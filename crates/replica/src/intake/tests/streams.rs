@@ -45,9 +45,9 @@ fn successor_is_sent_the_stream_only_while_the_leader_is_stalled() {
     cluster.advance_time(1_000);
     let block = cluster.propose_block(1000);
     cluster.advance_time(STALL_US - 1_000);
-    assert_eq!(cluster.lock_intake(3).get_untaken_weight(), 0);
+    assert_eq!(cluster.get_replica(3).get_untaken_weight(), 0);
     cluster.advance_time(1_000);
-    assert_eq!(cluster.lock_intake(3).get_untaken_weight(), UNIT_WEIGHT);
+    assert_eq!(cluster.get_replica(3).get_untaken_weight(), UNIT_WEIGHT);
     cluster.finalize_block(&block);
     client.submit_envelope(&cluster.sign_transfers(1), 0).unwrap();
     assert!(matches!(cluster.run_step()[..], [(2, 1, _)]));
@@ -63,7 +63,7 @@ fn orderly_handover_omits_the_batches_of_a_block_and_repairs_them_if_it_is_aband
     client.submit_envelope(&envelopes[1], 0).unwrap();
     cluster.set_builders(&[1, 3], None);
     cluster.advance_time(1_000);
-    assert_eq!(cluster.lock_intake(3).get_untaken_weight(), UNIT_WEIGHT);
+    assert_eq!(cluster.get_replica(3).get_untaken_weight(), UNIT_WEIGHT);
     cluster.set_leader(3);
     assert_eq!(cluster.commit_block(1000), envelopes[1].get_operations());
     cluster.advance_time(3 * REPAIR_INTERVAL_US);
@@ -88,12 +88,12 @@ fn receiver_keeps_a_bounded_window_and_drops_it_when_the_origin_is_silent() {
         cluster.deliver_message(2, 1, &create_update(7, number, &envelopes));
     }
     let (limit, weight) = (LIMITS.get_max_received_weight(), envelopes[0].get_weight());
-    assert_eq!(cluster.lock_intake(1).get_untaken_weight(), limit / weight * weight);
+    assert_eq!(cluster.get_replica(1).get_untaken_weight(), limit / weight * weight);
     let messages: Vec<_> = (0..=REPAIR_INTERVAL_US / 1000).flat_map(|_| cluster.run_step()).collect();
     let [(1, 2, StreamMessage::Request { numbers, .. })] = &messages[..] else { panic!("{messages:?}") };
     assert_eq!(numbers.len(), MAX_REQUESTED_BATCHES);
     cluster.advance_time(STREAM_TIMEOUT_US);
-    assert_eq!(cluster.lock_intake(1).get_untaken_weight(), 0);
+    assert_eq!(cluster.get_replica(1).get_untaken_weight(), 0);
 }
 
 #[test]
