@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::{ClusterDirectory, load_epoch_chain};
 use attestlog_consensus::Core;
-use attestlog_node::update_epoch_file;
+use attestlog_node::{merge_chains, update_epoch_file};
 use attestlog_storage::{
     BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, open_archive, read_recovered_state,
     read_stored_epochs,
@@ -153,10 +153,8 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
 
 pub fn run_restore(RestoreArguments { node, input, last_height }: &RestoreArguments) -> Result<()> {
     let directory = ClusterDirectory::open(&node.dir)?;
-    let (mut epochs, _) = directory.load_valid_epochs()?;
-    let result =
-        epochs.append_proofs(read_stored_epochs(input, epochs.get_genesis().clone()).get_proofs(0).to_vec());
-    result.with_context(|| {
+    let (known, _) = directory.load_valid_epochs()?;
+    let epochs = merge_chains(&known, &read_stored_epochs(input, known.get_genesis().clone())).with_context(|| {
         format!(
             "the epochs of {} contradict epochs.bin or checkpoint, so one of them is of a log that a restore has replaced",
             input.display()

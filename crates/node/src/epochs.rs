@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use attestlog_config::ClusterDirectory;
 use attestlog_network::{EpochStore, PeerNetwork, fetch_epoch_proofs};
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::{ChainLink, EpochChain};
 use attestlog_types::{Hash, Membership, SigningKey};
 use rand::seq::IteratorRandom;
 use tokio::runtime::Builder;
@@ -37,17 +37,28 @@ fn list_known_addresses(
     listed.chain(members).filter(|(name, _)| !excluded_names.contains(name)).map(|(_, it)| it.peer).collect()
 }
 
-type ProofList = Vec<Arc<EpochProof>>;
-
-/// Returns the unverified proofs of the node at `address` from `from_epoch` on, or `None` without a reply.
-async fn fetch_peer_proofs(
+/// Returns the unverified links of the node at `address` from `from_epoch` on, or `None` without a reply.
+async fn fetch_peer_links(
     address: String,
     cluster_id: Hash,
     key: SigningKey,
     from_epoch: u64,
-) -> Option<ProofList> {
+) -> Option<Vec<ChainLink>> {
     let reply = timeout(FETCH_TIMEOUT, fetch_epoch_proofs(&address, cluster_id, &key, from_epoch)).await;
     borsh::from_slice(&reply.ok()?.ok()?).ok()
+}
+
+/// Returns the valid links of the node at `address` as a candidate to replace `own`, or `None` without a reply.
+#[allow(dead_code, reason = "the follower of incarnations will call it")]
+pub async fn fetch_chain(address: &str, own: &EpochChain, key: &SigningKey) -> Option<EpochChain> {
+    let (mut chain, cluster_id) = (own.create_candidate(), own.get_genesis().get_cluster_id());
+    loop {
+        let epoch = chain.get_latest().epoch;
+        let links = fetch_peer_links(address.to_owned(), cluster_id, key.clone(), epoch).await?;
+        if chain.append_links(links).is_err() || chain.get_latest().epoch == epoch {
+            return Some(chain);
+        }
+    }
 }
 
 /// Returns the keys with which the node `name` asks for proofs. Peers answer only a key of one of their epochs, and a
@@ -65,20 +76,20 @@ fn list_request_keys(
     keys
 }
 
-/// Returns the replies that hold a proof. They are not verified.
-async fn fetch_proofs(
+/// Returns the replies that hold a link. They are not verified.
+async fn fetch_links(
     addresses: impl IntoIterator<Item = String>,
     epochs: &EpochChain,
     keys: &[SigningKey],
-) -> Vec<ProofList> {
+) -> Vec<Vec<ChainLink>> {
     let (cluster_id, from_epoch) = (epochs.get_genesis().get_cluster_id(), epochs.get_latest().epoch);
     let mut fetches = JoinSet::new();
     for address in addresses {
         for key in keys {
-            fetches.spawn(fetch_peer_proofs(address.clone(), cluster_id, key.clone(), from_epoch));
+            fetches.spawn(fetch_peer_links(address.clone(), cluster_id, key.clone(), from_epoch));
         }
     }
-    fetches.join_all().await.into_iter().flatten().filter(|proofs| !proofs.is_empty()).collect()
+    fetches.join_all().await.into_iter().flatten().filter(|links| !links.is_empty()).collect()
 }
 
 pub fn start_epoch_threads(
@@ -124,7 +135,7 @@ async fn apply_memberships(
     loop {
         let membership = memberships.borrow_and_update().clone();
         set_peer_addresses(directory, network, &membership);
-        if membership.committee.epoch > 0 {
+        if membership.committee.epoch > 0 || !membership.epochs.get_incarnation().is_initial() {
             epoch_store(&membership.epochs);
             // The old key goes only once the new epoch has a final block. Until then, a power cut could undo every
             // copy of its proof.
@@ -151,8 +162,12 @@ async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {
             let addresses = addresses.choose_multiple(&mut rand::rng(), MAX_POLLED_ADDRESSES);
             let keys =
                 list_request_keys(directory, &membership.epochs, &membership.own.name, &membership.key);
-            for proofs in fetch_proofs(addresses, &membership.epochs, &keys).await {
-                shared.send_event(Event::EpochProofs(proofs));
+            for links in fetch_links(addresses, &membership.epochs, &keys).await {
+                let proofs = links.into_iter().filter_map(|link| match link {
+                    ChainLink::Epoch(proof) => Some(proof),
+                    ChainLink::Recovery(_) => None,
+                });
+                shared.send_event(Event::EpochProofs(proofs.collect()));
             }
         }
     }

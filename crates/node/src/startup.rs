@@ -71,14 +71,14 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let file_system = Arc::new(RealFileSystem);
     #[cfg(feature = "fault-injection")]
     let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
-    let mut store = retry_while_locked(|| {
+    let store = retry_while_locked(|| {
         let config = create_storage_config(&config)
             .with_watermark_in(&directory.get_node_directory(name), is_unsigned_amnesiac);
         open_store(file_system.clone(), &data_directory, genesis.clone(), config)
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
-    let membership = load_membership(directory, name, (&store.reader, &mut store.writer))?;
+    let membership = load_membership(directory, name, &store)?;
     if directory.load_peer_config(&membership)?.is_single_machine() {
         config.tuning.max_mesh_verifiers.get_or_insert(MAX_SINGLE_MACHINE_MESH_VERIFIERS);
     }

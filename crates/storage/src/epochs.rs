@@ -69,12 +69,23 @@ fn append_proof_files(directory: &Directory, chain: &mut EpochChain) -> Result<(
     }
 }
 
+/// Two proofs of one link can hold the signatures of different quorums.
+fn is_same_link(link: &ChainLink, other: &ChainLink) -> bool {
+    match (link, other) {
+        (ChainLink::Epoch(proof), ChainLink::Epoch(other)) => proof.boundary == other.boundary,
+        (ChainLink::Recovery(proof), ChainLink::Recovery(other)) => proof.proposal == other.proposal,
+        _ => false,
+    }
+}
+
 /// Replaces the links of `stored` in `log_directory` with those of `epochs`. That is atomic if either has a recovery.
 pub(crate) fn write_links(log_directory: &Directory, stored: &EpochChain, epochs: &EpochChain) -> Result<()> {
     let (directory, cluster_id) =
         (log_directory.join(EPOCH_DIRECTORY), epochs.get_genesis().get_cluster_id());
     let (links, stored_links) = (epochs.get_links(0), stored.get_links(0));
-    if links == stored_links {
+    let shared_count =
+        links.iter().zip(&stored_links).take_while(|(link, other)| is_same_link(link, other)).count();
+    if shared_count == links.len().max(stored_links.len()) {
         return Ok(());
     }
     directory.create()?;
@@ -92,7 +103,6 @@ pub(crate) fn write_links(log_directory: &Directory, stored: &EpochChain, epochs
         create_writer()?.commit(LINKS_FILE_NAME, &links)?;
         return remove_proof_files(0);
     }
-    let shared_count = links.iter().zip(&stored_links).take_while(|(link, other)| link == other).count();
     if shared_count < stored_links.len() {
         remove_proof_files(shared_count as u64)?;
     }
@@ -133,12 +143,13 @@ impl Log {
 
     pub fn replace_epochs(&self, epochs: &EpochChain) -> Result<()> {
         self.update_epochs(|chain| {
-            self.check_head_survival(epochs).map_err(|error| {
-                let (path, incarnation) = (self.directory.path.display(), epochs.get_incarnation());
-                StorageError::InvalidArgument(format!(
-                    "the log in {path} cannot enter incarnation {incarnation}: {error}"
-                ))
-            })?;
+            let (path, incarnation) = (self.directory.path.display(), epochs.get_incarnation());
+            if incarnation != chain.get_incarnation()
+                && let Err(error) = self.check_head_survival(epochs)
+            {
+                let message = format!("the log in {path} cannot enter incarnation {incarnation}: {error}");
+                return Err(StorageError::InvalidArgument(message));
+            }
             *chain = epochs.clone();
             Ok(())
         })

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_config::ClusterDirectory;
-use attestlog_types::epoch::{EpochChain, EpochProof, EpochProposal, EpochState};
+use attestlog_node::merge_chains;
+use attestlog_types::epoch::{ChainLink, EpochChain, EpochProposal, EpochState};
 use attestlog_types::wire::encode_frame;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ pub struct ProposalFile {
 
 impl ProposalFile {
     pub fn write(path: &Path, proposal: &EpochProposal, epochs: &EpochChain) -> Result<()> {
-        let epoch_proofs = const_hex::encode(encode_frame(&epochs.get_proofs(0)));
+        let epoch_proofs = const_hex::encode(encode_frame(&epochs.get_links(0)));
         write_json_file(path, &Self { proposal: proposal.clone(), epoch_proofs })
     }
 
@@ -29,8 +30,10 @@ impl ProposalFile {
         let (Self { proposal, epoch_proofs }, mut epochs) =
             (read_json_file(path)?, directory.load_epoch_chain()?);
         let mut append_proofs = || {
-            epochs
-                .append_proofs(borsh::from_slice::<Vec<EpochProof>>(&const_hex::decode(&epoch_proofs)?)?)?;
+            let mut proposed = EpochChain::new(epochs.get_genesis().clone());
+            proposed
+                .append_links(borsh::from_slice::<Vec<ChainLink>>(&const_hex::decode(&epoch_proofs)?)?)?;
+            epochs = merge_chains(&epochs, &proposed)?;
             anyhow::Ok(epochs.check_checkpoint_reached()?)
         };
         append_proofs().with_context(|| format!("the epoch proofs of {} are invalid", path.display()))?;

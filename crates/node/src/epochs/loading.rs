@@ -7,25 +7,25 @@ use attestlog_clock::MachineTime;
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::Core;
 use attestlog_driver::check_protocol_version;
-use attestlog_storage::{JournalWriter, LogReader, read_stored_epochs};
-use attestlog_types::epoch::{EpochChain, EpochProof, Member};
+use attestlog_storage::{LogReader, Store, read_stored_epochs};
+use attestlog_types::epoch::{ChainLink, EpochChain, EpochProof, Member};
 use attestlog_types::membership::is_in_transition;
-use attestlog_types::record::Record;
-use attestlog_types::{Membership, SigningKey};
+use attestlog_types::record::DiskCondition;
+use attestlog_types::{Membership, SigningKey, VerifyError};
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 
-use super::{POLL_INTERVAL, fetch_peer_proofs, fetch_proofs, list_known_addresses, list_request_keys};
+use super::{POLL_INTERVAL, fetch_links, fetch_peer_links, list_known_addresses, list_request_keys};
 
-/// Adds the proofs in the data directory of the node `name` to `epochs.bin`, which may be lost or damaged. Returns
-/// the epochs of both.
+/// Adds the links in the data directory of the node `name` to `epochs.bin`, which may be lost or damaged. Returns
+/// the links of both. If they are of different incarnations, it returns the later, or else the data directory's.
 pub fn update_epoch_file(directory: &ClusterDirectory, name: &str) -> Result<EpochChain> {
-    let (mut epochs, damage) = directory.load_valid_epochs()?;
-    let stored = read_stored_epochs(&directory.get_data_directory(name)?, epochs.get_genesis().clone());
-    let has_new_proofs = stored.get_latest().epoch > epochs.get_latest().epoch;
-    epochs.append_proofs(stored.get_proofs(0).iter().cloned()).context(
+    let (known, damage) = directory.load_valid_epochs()?;
+    let stored = read_stored_epochs(&directory.get_data_directory(name)?, known.get_genesis().clone());
+    let epochs = merge_chains(&known, &stored).context(
         "the epochs of the data directory contradict those of the cluster directory, in epochs.bin or checkpoint",
     )?;
+    let has_new_proofs = rank_chain(&epochs) > rank_chain(&known);
     if damage.is_some() {
         directory.repair_epoch_files(&directory.get_node_directory(name), &epochs)?;
     }
@@ -33,6 +33,26 @@ pub fn update_epoch_file(directory: &ClusterDirectory, name: &str) -> Result<Epo
         save_epochs(directory, name, &epochs);
     }
     Ok(epochs)
+}
+
+/// Returns the links of `known` and `stored`, or of one of them as [`update_epoch_file`] says.
+pub fn merge_chains(known: &EpochChain, stored: &EpochChain) -> Result<EpochChain, VerifyError> {
+    let mut epochs = known.clone();
+    if known.get_incarnation() == stored.get_incarnation() {
+        epochs.append_proofs(stored.get_proofs(0).iter().cloned())?;
+    } else if !contains_incarnation(known, stored) {
+        epochs = known.create_candidate();
+        epochs.append_links(stored.get_links(0))?;
+    }
+    Ok(epochs)
+}
+
+fn contains_incarnation(chain: &EpochChain, other: &EpochChain) -> bool {
+    chain.get_lineage().find_later_proofs(other.get_incarnation()).is_ok()
+}
+
+fn rank_chain(chain: &EpochChain) -> (usize, u64) {
+    (chain.get_recoveries().len(), chain.get_latest().epoch)
 }
 
 /// A running node repeats a failed write, and reports it in its status.
@@ -76,24 +96,32 @@ fn wait_for_proofs<T>(target: &str, mut poll: impl FnMut() -> Result<Option<T>>)
     }
 }
 
-/// Returns the membership of the node `name`, whose log is `reader`, and stores the proofs that the log lacks.
-pub fn load_membership(
-    directory: &ClusterDirectory,
-    name: &str,
-    (reader, writer): (&LogReader, &mut JournalWriter),
-) -> Result<Arc<Membership>> {
-    let (mut epochs, head) = (fetch_node_epochs(directory, name)?, reader.get_final_header());
+/// Returns the membership of the node `name`, and stores the links that its log lacks.
+pub fn load_membership(directory: &ClusterDirectory, name: &str, store: &Store) -> Result<Arc<Membership>> {
+    let (reader, head) = (&store.reader, store.recovered.final_header);
+    let reaches_head = |chain: &EpochChain| {
+        chain.get_latest().epoch >= head.epoch
+            && !matches!(reader.check_head_survival(chain), Err(VerifyError::UnknownIncarnation(_)))
+    };
+    let (mut epochs, stored) = (fetch_node_epochs(directory, name)?, reader.get_epochs());
     remove_contradicted_epochs(&mut epochs, reader);
     wait_for_proofs("the epoch of this node's log", || {
-        if epochs.get_latest().epoch < head.epoch {
+        if !reaches_head(&epochs) && !reaches_head(&stored) {
             fetch_all_proofs(directory, name, &mut epochs, &[])?;
             remove_contradicted_epochs(&mut epochs, reader);
         }
-        Ok((epochs.get_latest().epoch >= head.epoch).then_some(()))
+        Ok((reaches_head(&epochs) || reaches_head(&stored)).then_some(()))
     })?;
+    // An empty disk has no block to lose, and is amnesiac in every incarnation.
+    let is_empty = store.recovered.disk == DiskCondition::Empty && head.height == 0;
+    if epochs.get_incarnation() != stored.get_incarnation() && !is_empty {
+        let is_sufficient =
+            |chain: &_| reaches_head(chain) && find_own_member(directory, chain, name).is_ok();
+        epochs = select_first_incarnation(&epochs, &stored, is_sufficient);
+    }
     check_protocol_version(&epochs)?;
     let (own, key) = find_own_member(directory, &epochs, name)?;
-    let new_proofs = epochs.get_proofs(reader.get_epochs().get_latest().epoch);
+    let new_proofs = epochs.get_proofs(stored.get_latest().epoch);
     // A crash can leave a proof in `epochs.bin` alone, but only just above the log's end.
     let is_distant = |proof: &&Arc<EpochProof>| {
         head.height == 0 || proof.boundary.height > head.height + Core::MAX_UNCERTIFIED_DEPTH
@@ -101,9 +129,32 @@ pub fn load_membership(
     if let Some(proof) = new_proofs.iter().find(is_distant) {
         check_epochs_are_current(directory, &epochs, proof.boundary.epoch, &key)?;
     }
-    writer.append(&new_proofs.iter().cloned().map(Record::Epoch).collect::<Vec<_>>())?;
+    store.maintenance.replace_epochs(&epochs)?;
     let is_in_transition = is_in_transition(&epochs, &head, MachineTime::read().wall_us);
     Ok(Arc::new(Membership::new(epochs, None, is_in_transition, own, key)))
+}
+
+/// Returns `stored` if it `is_sufficient`, or else `epochs` up to the first incarnation that is. Only a freshness round
+/// shows that a later one runs.
+fn select_first_incarnation(
+    epochs: &EpochChain,
+    stored: &EpochChain,
+    is_sufficient: impl Fn(&EpochChain) -> bool,
+) -> EpochChain {
+    let mut chain = epochs.create_candidate();
+    if chain.append_links(stored.get_links(0)).is_ok() && is_sufficient(&chain) {
+        return chain;
+    }
+    chain = epochs.create_candidate();
+    for link in epochs.get_links(0) {
+        let is_last = matches!(link, ChainLink::Recovery(_))
+            && contains_incarnation(&chain, stored)
+            && is_sufficient(&chain);
+        if is_last || chain.append_link(link).is_err() {
+            break;
+        }
+    }
+    chain
 }
 
 /// Fails if no peer has the last proof of `epochs`, and verifiers with a third of the stake of an epoch from `first_epoch`
@@ -115,15 +166,16 @@ fn check_epochs_are_current(
     key: &SigningKey,
 ) -> Result<()> {
     let (boundary, addresses) = (epochs.get_latest().get_base_header(), directory.load_addresses()?.nodes);
+    let ends_at_boundary = |link: &_| matches!(link, ChainLink::Epoch(proof) if proof.boundary == *boundary);
     Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut fetches, mut lacking_names) = (JoinSet::new(), Vec::new());
         for (name, addresses) in addresses {
-            let fetch = fetch_peer_proofs(addresses.peer, boundary.cluster_id, key.clone(), boundary.epoch);
+            let fetch = fetch_peer_links(addresses.peer, boundary.cluster_id, key.clone(), boundary.epoch);
             fetches.spawn(async move { Some((name, fetch.await?)) });
         }
         while let Some(result) = fetches.join_next().await {
             match result? {
-                Some((_, proofs)) if proofs.first().is_some_and(|it| it.boundary == *boundary) => return Ok(()),
+                Some((_, links)) if links.iter().any(ends_at_boundary) => return Ok(()),
                 reply => lacking_names.extend(reply.map(|(name, _)| name)),
             }
         }
@@ -184,7 +236,7 @@ pub fn find_own_member(
     bail!("the key of {name} is not {expected}, which it has in epoch {} of the cluster", latest.epoch)
 }
 
-/// Extends `epochs` with the proofs of every node but `excluded_names`. It authenticates as the node `name`.
+/// Extends `epochs` with the links of the most advanced node but `excluded_names`. It authenticates as the node `name`.
 pub fn fetch_all_proofs(
     directory: &ClusterDirectory,
     name: &str,
@@ -196,15 +248,19 @@ pub fn fetch_all_proofs(
         .or_else(|_| directory.load_node_key(name))?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     loop {
-        let (epoch, addresses) =
-            (epochs.get_latest().epoch, list_known_addresses(directory, epochs, excluded_names));
+        let addresses = list_known_addresses(directory, epochs, excluded_names);
         let keys = list_request_keys(directory, epochs, name, &key);
-        for proofs in runtime.block_on(fetch_proofs(addresses, epochs, &keys)) {
-            // Anybody can answer, and the proofs before an invalid one still count.
-            let _ = epochs.append_proofs(proofs);
-        }
-        if epochs.get_latest().epoch == epoch {
-            return Ok(());
+        let mut replies = runtime.block_on(fetch_links(addresses, epochs, &keys));
+        replies.dedup();
+        let extend_chain = |links| {
+            let mut chain = epochs.clone();
+            // Anybody can answer, and the links before an invalid one still count.
+            let _ = chain.append_links(links);
+            chain
+        };
+        match replies.into_iter().map(extend_chain).max_by_key(rank_chain) {
+            Some(chain) if rank_chain(&chain) > rank_chain(epochs) => *epochs = chain,
+            _ => return Ok(()),
         }
     }
 }
