@@ -9,6 +9,8 @@ use crate::{ExecutionError, SignerTable};
 
 /// A smaller batch costs more for each signature and does not repay waking a thread.
 const MIN_TASK_ENVELOPE_COUNT: usize = 16;
+/// A larger batch costs no less for each signature, and the last one would keep the other threads waiting.
+const MAX_TASK_ENVELOPE_COUNT: usize = 256;
 
 /// Checks that every envelope of `block` is signed by an active signer in `signers`, the table of its parent,
 /// and then that the key of every `AddSigner` operation is valid.
@@ -42,8 +44,9 @@ pub fn find_invalid_signatures(
     get_signature: impl Fn(usize) -> (SignerIndex, (Hash, Signature)) + Sync,
     pool: Option<&ThreadPool>,
 ) -> Vec<usize> {
+    let thread_count = pool.map_or(1, ThreadPool::current_num_threads);
     let task_count =
-        pool.map_or(1, ThreadPool::current_num_threads).min(count / MIN_TASK_ENVELOPE_COUNT).max(1);
+        thread_count.min(count / MIN_TASK_ENVELOPE_COUNT).max(count.div_ceil(MAX_TASK_ENVELOPE_COUNT)).max(1);
     let run_task = |task: usize| {
         let range = task * count / task_count..(task + 1) * count / task_count;
         let mut batch = SignatureBatch::default();
@@ -53,7 +56,9 @@ pub fn find_invalid_signatures(
         batch.find_invalid().into_iter().map(move |offset| range.start + offset)
     };
     match pool.filter(|_| task_count > 1) {
-        None => run_task(0).collect(),
-        Some(pool) => pool.install(|| (0..task_count).into_par_iter().flat_map_iter(run_task).collect()),
+        None => (0..task_count).flat_map(run_task).collect(),
+        Some(pool) => {
+            pool.install(|| (0..task_count).into_par_iter().with_max_len(1).flat_map_iter(run_task).collect())
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use attestlog_ed25519::{Equation, check_equations};
+use attestlog_ed25519::{Equation, InstructionSet};
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
@@ -78,11 +78,11 @@ impl SignatureBatch {
     /// Returns the items that no table confirms, with their indexes.
     fn list_unconfirmed(&self) -> Vec<(usize, &Item)> {
         let mut is_confirmed = vec![false; self.items.len()];
-        if should_batch(self.items.len()) {
+        if let Some(instructions) = InstructionSet::detect().filter(|_| !is_mocked()) {
             let create_equation = |(index, item)| Some((index, Item::create_equation(item)?));
             let (indexes, equations): (Vec<usize>, Vec<_>) =
                 self.items.iter().enumerate().filter_map(create_equation).unzip();
-            for (index, does_hold) in indexes.into_iter().zip(check_equations(&equations)) {
+            for (index, does_hold) in indexes.into_iter().zip(instructions.check_equations(&equations)) {
                 is_confirmed[index] = does_hold;
             }
         }
@@ -90,13 +90,16 @@ impl SignatureBatch {
     }
 }
 
-/// Neither a table nor the batch equation is faster for a single signature.
-fn should_batch(count: usize) -> bool {
+fn is_mocked() -> bool {
     #[cfg(feature = "fault-injection")]
-    if crate::mock_signature::is_enabled() {
-        return false;
-    }
-    count > 1
+    return crate::mock_signature::is_enabled();
+    #[cfg(not(feature = "fault-injection"))]
+    false
+}
+
+/// The batch equation is not faster for a single signature.
+fn should_batch(count: usize) -> bool {
+    count > 1 && !is_mocked()
 }
 
 fn check_batch_equation(items: &[&Item]) -> bool {

@@ -3,13 +3,13 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use attestlog_ed25519::KeyTable;
+use attestlog_ed25519::{InstructionSet, KeyTable};
 use curve25519_dalek::EdwardsPoint;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 
 use crate::PublicKey;
 
-/// 128 MiB in one process. Further keys take the library's batch equation.
+/// 272 MiB in one process. Further keys take the library's batch equation.
 const MAX_TABLE_COUNT: usize = 8192;
 
 static TABLE_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -41,8 +41,9 @@ impl DecompressedKey {
 
     pub(super) fn get_table(&self) -> Option<&KeyTable> {
         let create_table = || {
-            let table =
-                (TABLE_COUNT.load(Relaxed) < MAX_TABLE_COUNT).then(|| KeyTable::new(&self.0.key.0))??;
+            let instructions =
+                InstructionSet::detect().filter(|_| TABLE_COUNT.load(Relaxed) < MAX_TABLE_COUNT)?;
+            let table = instructions.create_table(&self.0.key.0)?;
             TABLE_COUNT.fetch_add(1, Relaxed);
             Some(table)
         };
