@@ -75,7 +75,7 @@ impl TimeoutSet {
 pub struct HandoverCertificate {
     pub timeouts: TimeoutSet,
     /// The next view's base: a certificate of either phase that ranks at least as high as every lock that
-    /// the timeouts name. `None` stands for the epoch's base.
+    /// the timeouts name. `None` stands for the base of the first view.
     pub lock: Option<Certificate>,
 }
 
@@ -84,7 +84,8 @@ impl HandoverCertificate {
     pub fn has_valid_timeouts(&self, committee: &Committee) -> bool {
         let lock_rank = self.get_base(committee).get_rank();
         let is_in_epoch = |view| committee.check_view(view).is_ok();
-        is_in_epoch(lock_rank.view)
+        self.lock.as_ref().is_none_or(|lock| lock.incarnation == committee.get_incarnation())
+            && is_in_epoch(lock_rank.view)
             && is_in_epoch(self.get_next_view())
             && lock_rank.view <= self.timeouts.view
             && self.timeouts.signatures.iter().all(|signature| signature.lock_rank <= lock_rank)
@@ -96,16 +97,17 @@ impl HandoverCertificate {
     }
 
     pub(crate) fn get_base(&self, committee: &Committee) -> ViewBlock<Hash> {
-        match &self.lock {
-            Some(lock) => get_view_block(&lock.vote),
-            None => {
-                let header = committee.get_base_header();
-                ViewBlock {
-                    view: committee.get_base_view(),
-                    block: BlockId { height: header.height, hash: header.compute_hash() },
-                }
-            }
-        }
+        let get_default = || ViewBlock { view: committee.get_base_view(), block: get_first_base(committee) };
+        self.lock.as_ref().map_or_else(get_default, |lock| get_view_block(&lock.vote))
+    }
+}
+
+/// Returns the base of the first view: the last block that a recovery in this epoch keeps, or the epoch's base.
+pub(crate) fn get_first_base(committee: &Committee) -> BlockId<Hash> {
+    let header = committee.get_base_header();
+    match committee.find_recovery() {
+        Some(recovery) => BlockId { height: recovery.get_last_height(), hash: recovery.compute_last_hash() },
+        None => BlockId { height: header.height, hash: header.compute_hash() },
     }
 }
 

@@ -5,7 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use attestlog_types::record::Record;
-use attestlog_types::{Block, Certificate, Committee, Header, Membership, NodeIndex, NodeList};
+use attestlog_types::{
+    Block, Certificate, Committee, Header, IncarnationId, Membership, NodeIndex, NodeList,
+};
 
 use crate::{ExecutionRequest, ExecutionResult, Message, Report};
 
@@ -192,6 +194,10 @@ pub enum StallReason {
     Fork {
         height: u64,
     },
+    /// This verifier has approved the recovery `incarnation`, and has no proof of it. It has stopped.
+    AwaitingRecovery {
+        incarnation: IncarnationId,
+    },
     /// `epoch` does not hold this node, and its members no longer admit it.
     Retired {
         epoch: u64,
@@ -235,6 +241,11 @@ impl fmt::Display for StallReason {
                 "finality certificates conflict at height {height}, so a third or more of the stake is faulty, or a \
                  restore has replaced blocks; move the data directory of a node with replaced blocks aside, since it \
                  may hold their only copy"
+            ),
+            Self::AwaitingRecovery { incarnation } => write!(
+                formatter,
+                "this verifier has approved the recovery {incarnation}, and votes again once it has the approvals of \
+                 more than two thirds of the stake"
             ),
             Self::Retired { epoch } => {
                 write!(formatter, "epoch {epoch} has removed this node, so it can be stopped")

@@ -22,6 +22,7 @@ mod message;
 mod outbox;
 mod peers;
 mod proposal_store;
+pub mod recovery;
 mod report;
 mod reputation;
 pub mod rules;

@@ -9,8 +9,12 @@
 //!
 //! A view names its epoch, so ranks, the fence and the vote record all order by `(epoch, view)`.
 
+mod incarnation;
+
 use attestlog_types::{VIEWS_PER_EPOCH, get_view_epoch};
 use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use self::incarnation::{ApprovalRefusal, IncarnationRecord};
 
 /// The order of locks and votes: by `view`, then by `height`. The default value ranks genesis.
 #[derive(
@@ -233,6 +237,14 @@ impl<H: Copy + Eq> SigningRules<H> {
             self.record.is_amnesiac = false;
         }
         self.handshake_block = None;
+    }
+
+    /// Applies the recovery that started this incarnation in the current epoch, before any certificate of that
+    /// incarnation. The rules start anew in the epoch's first view, with the last block that it keeps as their genesis.
+    pub fn observe_recovery(&mut self, block: BlockId<H>) {
+        let base_view = self.get_epoch() * VIEWS_PER_EPOCH;
+        (self.view, self.handover_base) = (base_view + 1, block);
+        self.lock = ViewBlock { view: base_view, block };
     }
 
     /// Whether the handshake found a lock on `block`. If that is a boundary, the next epoch may have begun before

@@ -8,12 +8,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::handover::get_lock_rank;
+use crate::recovery::read_incarnation_record;
 use crate::rules::{Rank, VoteRecord};
 use crate::{Certificates, Core, HandoverCertificate, Proposal};
 
-const VOTES_KEY: u8 = 0;
+pub(crate) const VOTES_KEY: u8 = 0;
 const LOCK_KEY: u8 = 1;
-const HANDOVER_KEY: u8 = 2;
+pub(crate) const HANDOVER_KEY: u8 = 2;
+pub(crate) const INCARNATION_KEY: u8 = 3;
+pub(crate) const APPROVAL_KEY: u8 = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredVotes {
@@ -48,11 +51,15 @@ fn get_last_signed_view(record: &VoteRecord<Hash>) -> u64 {
     attested_view.max(record.last_committed.view).max(record.timeout_view)
 }
 
-fn decode_value<T: BorshDeserialize>(values: &BTreeMap<u8, Bytes>, key: u8) -> std::io::Result<Option<T>> {
-    values.get(&key).map(|bytes| borsh::from_slice(bytes)).transpose()
+/// An empty value stands for a removed one.
+pub(crate) fn decode_value<T: BorshDeserialize>(
+    values: &BTreeMap<u8, Bytes>,
+    key: u8,
+) -> std::io::Result<Option<T>> {
+    values.get(&key).filter(|bytes| !bytes.is_empty()).map(|bytes| borsh::from_slice(bytes)).transpose()
 }
 
-fn encode_record(key: u8, value: &impl BorshSerialize) -> Record {
+pub(crate) fn encode_record(key: u8, value: &impl BorshSerialize) -> Record {
     Record::Safety { key, value: borsh::to_vec(value).expect("a vector accepts every write").into() }
 }
 
@@ -116,7 +123,11 @@ impl Core {
     pub fn read_stored_commit_height(state: &RecoveredState) -> Option<u64> {
         let stored = StoredSafety::decode(&state.safety).ok()?;
         let is_trusted = state.disk == DiskCondition::Intact && !stored.votes.record.is_amnesiac;
-        stored.lock.filter(|_| is_trusted).map(|lock| lock.vote.height)
+        let record = read_incarnation_record(&state.safety);
+        stored
+            .lock
+            .filter(|lock| is_trusted && !record.is_stopped() && lock.incarnation == record.incarnation)
+            .map(|lock| lock.vote.height)
     }
 }
 
@@ -125,6 +136,7 @@ pub fn is_unsigned_amnesiac(safety: &BTreeMap<u8, Bytes>) -> bool {
     // It runs after each sync, so it skips the tips that follow the record.
     let record = safety.get(&VOTES_KEY).and_then(|bytes| VoteRecord::deserialize(&mut &bytes[..]).ok());
     record.is_some_and(|record| record.is_amnesiac && get_last_signed_view(&record) == 0)
+        && !read_incarnation_record(safety).is_stopped()
 }
 
 /// Returns the lock and the handover certificate among `safety`, which is `RecoveredState::safety`.

@@ -90,6 +90,15 @@ impl Certificate {
     /// Checks the signers and leaves the signatures to `batch`.
     pub fn add_to_batch(&self, committee: &Committee, batch: &mut SignatureBatch) -> Result<(), VerifyError> {
         self.check_survival(committee.get_lineage())?;
+        self.add_signatures(committee, batch)
+    }
+
+    /// Like `add_to_batch`, whether or not the block survives.
+    pub(crate) fn add_signatures(
+        &self,
+        committee: &Committee,
+        batch: &mut SignatureBatch,
+    ) -> Result<(), VerifyError> {
         committee.check_view(self.vote.view)?;
         committee.check_quorum(self.iter_signers())?;
         let digest = committee.compute_value_digest_in(self.incarnation, &Domain::VOTE, &self.vote);

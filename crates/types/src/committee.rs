@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::epoch::{EpochConfig, Member};
-use crate::recovery::Lineage;
+use crate::recovery::{Lineage, RecoveryProposal};
 use crate::{
     DecompressedKey, Domain, Hash, Header, IncarnationId, NodeIndex, NodeList, Role, Signature, SigningKey,
     VerifyError,
@@ -98,6 +98,11 @@ impl Committee {
     /// Returns the parent of the epoch's first block.
     pub fn get_base_header(&self) -> &Header {
         &self.base_header
+    }
+
+    /// Returns the recovery that started this incarnation, if that was in this epoch.
+    pub fn find_recovery(&self) -> Option<&RecoveryProposal> {
+        self.lineage.find_last_proposal().filter(|proposal| proposal.get_epoch() == self.epoch)
     }
 
     /// Returns the view in which the base block counts as locked. The epoch's first view is the next one.
@@ -195,6 +200,21 @@ impl Committee {
         let get_identity = |member: &Member| (member.id, member.public_key, member.stake);
         let identities = self.get_verifiers().map(|node| get_identity(self.get_node(node)));
         identities.eq(other.get_verifiers().map(|node| get_identity(other.get_node(node))))
+    }
+
+    /// Returns whether every quorum of `other` holds the keys of a blocking set of this committee, and so an honest one's.
+    pub fn overlaps_quorums_of(&self, other: &Self) -> bool {
+        let find_stakes = |member: &Member| {
+            let own = self.find_member(member.id).filter(|own| own.public_key == member.public_key)?;
+            (member.stake > 0).then_some((own.stake, member.stake))
+        };
+        let shared_stakes: Vec<_> = other.config.nodes.iter().filter_map(find_stakes).collect();
+        let unshared_stake = other.total_stake - shared_stakes.iter().map(|(_, stake)| stake).sum::<u64>();
+        let needed_stake = u128::from(other.get_quorum_stake().saturating_sub(unshared_stake));
+        // The worst quorum takes the keys that have lost the largest part of their stake.
+        let convert_stake = |(own, other): &(u64, u64)| needed_stake * u128::from(*own) / u128::from(*other);
+        let min_stake = shared_stakes.iter().map(convert_stake).min().unwrap_or(0);
+        self.is_blocking(min_stake.try_into().unwrap_or(u64::MAX))
     }
 
     pub fn is_quorum(&self, stake: u64) -> bool {

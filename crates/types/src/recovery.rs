@@ -11,8 +11,8 @@ use crate::{Certificate, Committee, Domain, Hash, Header, NodeIndex, Signature, 
 const INCARNATION_DOMAIN: Domain = Domain::new("attestlog/4/incarnation");
 const APPROVAL_DOMAIN: Domain = Domain::new("attestlog/4/recovery-approval");
 
-/// The most blocks that a recovery keeps above its base.
-pub const MAX_LOCKED_BLOCKS: usize = 1024;
+/// The most blocks that a recovery keeps above its base. Consensus holds no longer chain of unfinalized blocks.
+pub const MAX_LOCKED_BLOCKS: usize = 64;
 /// Replies to an older freshness round prove no incarnation. No verifier is restored and votes again in this time.
 pub const MAX_ROUND_US: u64 = 2_000_000;
 
@@ -155,6 +155,12 @@ impl Lineage {
     /// Returns the proposal that started the current incarnation.
     pub fn find_last_proposal(&self) -> Option<&RecoveryProposal> {
         self.proofs.last().map(|proof| &proof.proposal)
+    }
+
+    /// Returns the start time of the incarnation that made the block at `height`, or 0. The block is not dated earlier.
+    pub fn get_min_timestamp_us(&self, height: u64) -> u64 {
+        let proof = self.proofs.iter().rfind(|proof| proof.proposal.get_last_height() < height);
+        proof.map_or(0, |proof| proof.proposal.start_us)
     }
 
     /// Yields the current incarnation, and then its ancestors.

@@ -105,8 +105,7 @@ impl<T: InclusionProof> StoredProof<T> {
         if let Some(renewal) = &self.renewal {
             renewal.verify_header(epochs, &finality.header)?;
         } else {
-            epochs.check_stored_finality_epoch(finality)?;
-            epochs.verify_anchored_finality(finality)?;
+            epochs.verify_stored_finality(finality)?;
         }
         Ok(&self.proof)
     }

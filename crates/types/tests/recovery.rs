@@ -8,7 +8,9 @@ use attestlog_types::recovery::{RecoveryProof, RecoveryProposal};
 use attestlog_types::statement::{Claim, Fact, Statement};
 use attestlog_types::testing::{TestCluster, build_unexecuted_block};
 use attestlog_types::wire::encode_frame;
-use attestlog_types::{Certificate, Domain, Hash, Header, IncarnationId, Phase, VerifyError, Vote};
+use attestlog_types::{
+    Certificate, Domain, FinalityProof, Hash, Header, IncarnationId, Phase, VerifyError, Vote,
+};
 
 struct Fixture {
     keys: TestKeys,
@@ -89,6 +91,40 @@ fn earlier_certificate_verifies_exactly_if_its_block_survives() {
     assert_eq!(fixture.verify_header(&second, initial, headers[4]), expect_replaced(4));
     assert_eq!(fixture.verify_header(&second, &first, new_header), expect_replaced(5));
     assert_eq!(fixture.verify_header(&fixture.recover_chain(initial, 1, 1), &first, new_header), unknown);
+}
+
+#[test]
+fn stored_proof_of_a_surviving_block_verifies_although_its_certified_descendant_is_replaced() {
+    let mut fixture = Fixture::new();
+    let (recovered, headers) = (fixture.recover_chain(&fixture.initial, 2, 2), fixture.headers.clone());
+    let certified = fixture.keys.prove_header(fixture.initial.get_latest(), headers[4]);
+    let build_proof = |height: usize| FinalityProof {
+        header: headers[height],
+        descendants: headers[height + 1..=4].to_vec(),
+        ..certified.clone()
+    };
+    assert_eq!(recovered.verify_stored_finality(&build_proof(2)), Ok(()));
+    assert_eq!(recovered.verify_stored_finality(&build_proof(3)), expect_replaced(3));
+    let mut unsigned = build_proof(2);
+    unsigned.certificate = unsigned.certificate.map(|certificate| Certificate::new(certificate.vote, []));
+    assert!(matches!(recovered.verify_stored_finality(&unsigned), Err(VerifyError::NoQuorum { .. })));
+    let rekeyed = fixture.end_epoch(&recovered, &headers[2], true);
+    assert_eq!(rekeyed.verify_stored_finality(&build_proof(2)), Err(VerifyError::RetiredKeys { epoch: 0 }));
+}
+
+#[test]
+fn switch_below_a_change_of_keys_needs_an_honest_holder_in_every_quorum() {
+    let mut fixture = Fixture::new();
+    let recovered = fixture.recover_chain(&fixture.initial, 2, 2);
+    for (replaced_count, expected) in [(1, Ok(())), (2, Err(VerifyError::RetiredKeys { epoch: 0 }))] {
+        let (mut chain, mut config) =
+            (fixture.initial.clone(), recovered.get_latest().get_config().create_successor());
+        for node in &mut config.nodes[..replaced_count] {
+            node.public_key = fixture.keys.add_key(&format!("new/{}", node.name));
+        }
+        chain.append_proof(fixture.keys.prove_boundary(&chain, &fixture.headers[5], config)).unwrap();
+        assert_eq!(chain.check_switch(&recovered, &fixture.headers[2]), expected);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use attestlog_types::budget::get_max_transit_us;
 use attestlog_types::{Block, NodeIndex};
 
+use super::block_time::precedes_incarnation;
 use super::term::Stage;
 use super::{Context, ProtocolState, SequencerState, TimeoutCollector};
 use crate::block_tree::{BlockId, MAX_ATTESTED_DEPTH, TreeNode, Verdict, get_block_id};
@@ -211,6 +212,7 @@ impl CarryOver {
         let (id, header) = (get_block_id(&node.block), node.block.get_header());
         header.epoch == context.committee.epoch
             && id.height <= self.base.height + MAX_ATTESTED_DEPTH
+            && !precedes_incarnation(context, header)
             && !is_postdated(context, protocol, timeouts, header.timestamp_us)
             && !self.is_irreproducible(context, protocol, timeouts, node)
     }

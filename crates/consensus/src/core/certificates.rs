@@ -68,7 +68,9 @@ impl ProtocolState {
     ) -> Option<Certificate> {
         let store = &mut self.certificates;
         let mut known = store.highest.lock.iter().chain(store.verified.iter().rev());
-        if let Some(known) = known.find(|known| known.vote == certificate.vote) {
+        if let Some(known) =
+            known.find(|known| (known.vote, known.incarnation) == (certificate.vote, certificate.incarnation))
+        {
             return Some(known.clone());
         }
         context.membership.epochs.verify_certificate(certificate).ok()?;
@@ -105,7 +107,10 @@ impl Core {
             && !self.protocol.is_boundary(&self.context, get_view_block(&certificate.vote).block);
         if is_deferrable {
             self.protocol.certificates.deferred_finality = Some(certificate);
-        } else if self.context.role == Role::Sequencer && self.votes.is_open(&certificate.vote) {
+        } else if self.context.role == Role::Sequencer
+            && self.context.is_own_incarnation(&certificate)
+            && self.votes.is_open(&certificate.vote)
+        {
             self.protocol
                 .verify_certificate(&mut self.context, &certificate)
                 .into_iter()
@@ -134,11 +139,17 @@ impl Core {
     pub(super) fn accept_certificate(&mut self, certificate: &Certificate) {
         self.detect_amnesia_in_certificate(certificate);
         let vote = &certificate.vote;
-        let is_news = get_view_block(vote).get_rank() > self.protocol.rules.get_lock().get_rank()
+        let is_news = self.raises_lock(certificate)
             || (vote.phase == Phase::Commit && vote.height > self.protocol.get_certified_height());
         if is_news && let Some(verified) = self.protocol.verify_certificate(&mut self.context, certificate) {
             self.adopt_certificate(&verified);
         }
+    }
+
+    /// The views of an earlier incarnation say nothing about this one.
+    fn raises_lock(&self, certificate: &Certificate) -> bool {
+        self.context.is_own_incarnation(certificate)
+            && get_view_block(&certificate.vote).get_rank() > self.protocol.rules.get_lock().get_rank()
     }
 
     /// Adopts a certificate that this node assembled from verified votes.
@@ -151,7 +162,7 @@ impl Core {
     pub(super) fn adopt_certificate(&mut self, certificate: &Certificate) {
         let lock = get_view_block(&certificate.vote);
         let phase = certificate.vote.phase;
-        if lock.get_rank() > self.protocol.rules.get_lock().get_rank() {
+        if self.raises_lock(certificate) {
             self.protocol.certificates.highest.lock = Some(certificate.clone());
             self.change_rules(|rules| rules.observe_lock(lock));
             self.protocol.record_lock_progress(&self.context);
@@ -170,7 +181,9 @@ impl Core {
                 return;
             }
             // By A2, no later view certifies a height below a final one. Hashes are kept only for recent heights.
-            if let Some(known) = self.protocol.get_highest_finality().map(|known| known.vote)
+            if let Some(Certificate { vote: known, incarnation, .. }) = self.protocol.get_highest_finality()
+                && *incarnation == certificate.incarnation
+                && self.context.is_own_incarnation(certificate)
                 && known.view != lock.view
                 && known.height != lock.block.height
                 && (known.view < lock.view) != (known.height < lock.block.height)
@@ -180,7 +193,9 @@ impl Core {
             self.protocol.tree.insert_certificate(certificate);
             if lock.block.height > self.protocol.get_certified_height() {
                 self.protocol.certificates.highest.finality = Some(certificate.clone());
-                self.protocol.record_finality_progress(&self.context, lock.view);
+                if self.context.is_own_incarnation(certificate) {
+                    self.protocol.record_finality_progress(&self.context, lock.view);
+                }
                 let now_us = self.context.clock.get_now_us();
                 if let Some(latency_us) = self.overdue.record_finality(lock.block.height, now_us) {
                     self.yielding.record_finality_latency(latency_us, now_us);

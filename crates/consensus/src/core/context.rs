@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_types::membership::TRANSITION_US;
 use attestlog_types::transfers::Transfers;
-use attestlog_types::{Committee, Domain, Genesis, Membership, NodeIndex, Role, SigningKey};
+use attestlog_types::{Certificate, Committee, Domain, Genesis, Membership, NodeIndex, Role, SigningKey};
 
 use super::sampler::VerifierSampler;
 use crate::clock::Clock;
@@ -68,6 +68,15 @@ impl Context {
         let removal = self.membership.find_removal()?;
         let end_us = removal.get_base_header().timestamp_us.saturating_add(TRANSITION_US);
         (self.clock.now.wall_us >= end_us).then_some(removal.epoch)
+    }
+
+    pub fn is_own_incarnation(&self, certificate: &Certificate) -> bool {
+        certificate.incarnation == self.committee.get_incarnation()
+    }
+
+    /// See `Lineage::get_min_timestamp_us`.
+    pub fn get_min_timestamp_us(&self, height: u64) -> u64 {
+        self.committee.get_lineage().get_min_timestamp_us(height)
     }
 
     pub fn is_peer(&self, node: NodeIndex) -> bool {

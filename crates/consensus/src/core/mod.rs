@@ -125,7 +125,7 @@ impl Core {
             crash_injector: crate::faults::CrashInjector::new(context.config.faults.crash_point),
             context,
         };
-        core.restore_state(recovered);
+        core.restore_state(recovered, &nonce);
         core
     }
 
@@ -163,6 +163,7 @@ impl Core {
 
     fn dispatch_input(&mut self, input: Input) {
         match input {
+            Input::Message { .. } | Input::PeerConnected(_) if self.protocol.is_stopped() => {}
             Input::Message { from, message }
                 if self.context.is_peer(from) && message.check_limits().is_ok() =>
             {
@@ -334,8 +335,7 @@ impl Core {
 
     fn advance(&mut self) {
         self.accept_deferred_finality();
-        // Following either side of a fork would hide it, and state sync would overwrite the evidence.
-        if self.protocol.tree.get_fork_height().is_some() {
+        if self.protocol.is_stopped() {
             self.context
                 .clock
                 .poll_deadline(self.context.clock.get_now_us() + self.context.config.max_progress_timeout_us);

@@ -1,6 +1,6 @@
 //! The state that every role keeps: the view, the certificates, the blocks and their execution.
 
-use attestlog_types::{Certificate, Hash, Header, NodeIndex};
+use attestlog_types::{Certificate, Hash, Header, IncarnationId, NodeIndex};
 
 use super::Context;
 use super::certificates::CertificateStore;
@@ -31,6 +31,8 @@ pub(super) struct ProtocolState {
     /// The size of `tree` at which to collect garbage next.
     pub collection_threshold: usize,
     pub last_finalized_us: u64,
+    /// This verifier has approved that recovery, so it takes no further part in this incarnation.
+    pub approved_incarnation: Option<IncarnationId>,
 }
 
 impl ProtocolState {
@@ -50,7 +52,14 @@ impl ProtocolState {
             ready_height: None,
             collection_threshold: 0,
             last_finalized_us: now_us,
+            approved_incarnation: None,
         }
+    }
+
+    /// Following either side of a fork would hide it, and state sync would overwrite the evidence. After an approval, a
+    /// further block would not survive.
+    pub fn is_stopped(&self) -> bool {
+        self.tree.get_fork_height().is_some() || self.approved_incarnation.is_some()
     }
 
     pub fn is_handshake_complete(&self) -> bool {

@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 
 use attestlog_types::record::{DiskCondition, RecoveredState};
+use attestlog_types::recovery::DiskNonce;
 use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role, get_view_epoch};
 
 use super::{Context, Core, ProtocolState, VerifierState};
-use crate::handover::get_view_block;
+use crate::handover::{get_first_base, get_view_block};
+use crate::recovery::start_incarnation;
 use crate::rules::{OwnSignature, SigningRules};
 use crate::safety_store::{SafetyWriter, StoredSafety};
 use crate::{HandoverCertificate, HandshakeReply, Message, Recipients, Report};
 
+const DISK_NONCE_DOMAIN: Domain = Domain::new("attestlog/4/disk-nonce");
 const NONCE_DOMAIN: Domain = Domain::new("attestlog/1/next-nonce");
 
 #[derive(Debug)]
@@ -102,7 +105,16 @@ pub(super) fn handle_handshake_request(
 }
 
 impl Core {
-    pub(super) fn restore_state(&mut self, recovered: RecoveredState) {
+    pub(super) fn restore_state(&mut self, mut recovered: RecoveredState, nonce: &[u8; 32]) {
+        let Context { membership, config, outbox, .. } = &mut self.context;
+        let disk_nonce =
+            DiskNonce(*DISK_NONCE_DOMAIN.hash_bytes(nonce).0.first_chunk().expect("a hash is longer"));
+        let (records, approved_id) = start_incarnation(&mut recovered, membership, config, disk_nonce);
+        // Every signature waits for a later sync.
+        if !records.is_empty() {
+            outbox.append_records(records);
+        }
+        self.protocol.approved_incarnation = approved_id;
         let decoded = StoredSafety::decode(&recovered.safety);
         let amnesia_reason = match (recovered.disk, &decoded) {
             (DiskCondition::Empty, _) => Some("the data directory is empty".to_owned()),
@@ -116,7 +128,8 @@ impl Core {
             }
             (DiskCondition::Intact, Ok(_)) => None,
         };
-        let stored = decoded.unwrap_or_default();
+        let mut stored = decoded.unwrap_or_default();
+        stored.lock.take_if(|lock| !self.context.is_own_incarnation(lock));
         let writer = SafetyWriter::new(amnesia_reason.is_none().then_some(&stored));
         self.verifier = VerifierState::new(writer, stored.votes.tips);
         self.protocol.rules =
@@ -131,7 +144,12 @@ impl Core {
         }
         let (membership, epoch) = (self.context.membership.clone(), self.context.committee.epoch);
         membership.epochs.get_proofs(0).iter().for_each(|proof| self.protocol.adopt_boundary(proof));
-        let certificates = recovered.final_certificate.iter().chain(&stored.lock);
+        let recovery = membership.committee.find_recovery();
+        if recovery.is_some() {
+            self.protocol.rules.observe_recovery(get_first_base(&membership.committee));
+        }
+        let base_certificate = recovery.and_then(|recovery| recovery.certificate.as_ref());
+        let certificates = recovered.final_certificate.iter().chain(base_certificate).chain(&stored.lock);
         for certificate in certificates.filter(|certificate| certificate.vote.get_epoch() <= epoch) {
             self.adopt_certificate(certificate);
         }
@@ -164,7 +182,8 @@ impl Core {
             Phase::Attest => OwnSignature::Attest(rank),
             Phase::Commit => OwnSignature::Commit(rank),
         };
-        if self.protocol.rules.is_unrecorded(signature)
+        if self.context.is_own_incarnation(certificate)
+            && self.protocol.rules.is_unrecorded(signature)
             && certificate.iter_signers().any(|signer| signer == self.context.node)
             && self.context.membership.epochs.verify_certificate(certificate).is_ok()
         {

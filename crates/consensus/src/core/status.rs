@@ -98,6 +98,9 @@ impl Core {
         if let Some(height) = protocol.tree.get_fork_height() {
             return Some(StallReason::Fork { height });
         }
+        if let Some(incarnation) = protocol.approved_incarnation {
+            return Some(StallReason::AwaitingRecovery { incarnation });
+        }
         if let Some(epoch) = context.find_retirement() {
             return Some(StallReason::Retired { epoch });
         }

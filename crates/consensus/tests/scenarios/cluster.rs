@@ -127,14 +127,20 @@ impl Cluster {
         let executor = Executor::new(recovered.final_header);
         let core = Core::new(
             self.config.clone(),
-            Membership::from_genesis(self.genesis.clone(), index, key),
+            Arc::new(Membership::new(
+                node.disk.load_epochs(&self.genesis),
+                None,
+                false,
+                self.committee.get_node(index).clone(),
+                key,
+            )),
             recovered,
             nonce,
             now,
         );
         node.process =
             Some(Process { core, executor, log, executor_free_us: 0, tick_us: 0, paused_inputs: None });
-        node.incarnation += 1;
+        node.start_count += 1;
         self.schedule_event(self.now_us, index, Event::Input(Input::Tick));
         for peer in self.list_running_nodes().into_iter().filter(|peer| *peer != index) {
             self.schedule_link_event(index, peer, Input::PeerConnected(index));
@@ -259,9 +265,9 @@ impl Cluster {
     fn run_step(&mut self) {
         let client_us = (self.now_us / MS + 1) * MS;
         if let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 < client_us) {
-            let ((time_us, _), (node, incarnation, event)) = entry.remove_entry();
+            let ((time_us, _), (node, start_count, event)) = entry.remove_entry();
             self.now_us = time_us;
-            if self.is_running(node) && self.get_node(node).incarnation == incarnation {
+            if self.is_running(node) && self.get_node(node).start_count == start_count {
                 self.run_event(node, event);
             }
             return;
@@ -455,7 +461,7 @@ impl Cluster {
     fn schedule_event(&mut self, time_us: u64, node: NodeIndex, event: Event) {
         self.event_count += 1;
         self.events
-            .insert((time_us, self.event_count), (node, self.nodes[usize::from(node)].incarnation, event));
+            .insert((time_us, self.event_count), (node, self.nodes[usize::from(node)].start_count, event));
     }
 
     pub fn get_time(&self, node: NodeIndex) -> Time {

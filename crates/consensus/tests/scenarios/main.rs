@@ -16,6 +16,7 @@ mod good_path;
 mod lying_sequencers;
 mod node;
 mod random_faults;
+mod recovery;
 mod reputation;
 mod restart;
 mod view_changes;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use attestlog_consensus::{Core, Input, Message, Report, StateSyncReason};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::record::{DiskCondition, Record, RecoveredState};
+use attestlog_types::recovery::RecoveryProof;
 use attestlog_types::{Block, Certificate, FinalityProof, Genesis, Hash, Header};
 use bytes::Bytes;
 
@@ -15,11 +17,12 @@ pub struct Disk {
     pub condition: DiskCondition,
     pub records: Vec<Record>,
     pub synced_count: usize,
+    pub recoveries: Vec<Arc<RecoveryProof>>,
 }
 
 impl Disk {
     pub fn new(condition: DiskCondition) -> Self {
-        Self { condition, records: Vec::new(), synced_count: 0 }
+        Self { condition, records: Vec::new(), synced_count: 0, recoveries: Vec::new() }
     }
 
     pub fn mark_synced(&mut self, record_count: usize) {
@@ -30,6 +33,17 @@ impl Disk {
             self.condition = DiskCondition::Intact;
         }
         self.synced_count = record_count;
+    }
+
+    pub fn append_and_sync(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.records.extend(records);
+        self.mark_synced(self.records.len());
+    }
+
+    pub fn load_epochs(&self, genesis: &Arc<Genesis>) -> EpochChain {
+        let mut epochs = EpochChain::new(genesis.clone());
+        epochs.append_links(self.recoveries.clone()).unwrap();
+        epochs
     }
 
     pub fn read_safety(&self) -> BTreeMap<u8, Bytes> {
@@ -124,7 +138,7 @@ pub struct Node {
     pub disk: Disk,
     pub process: Option<Process>,
     /// Counts the starts, so that events of an earlier process are dropped.
-    pub incarnation: u64,
+    pub start_count: u64,
     pub clock_offset_us: u64,
     pub reports: Vec<Report>,
     pub state_syncs: Vec<StateSyncReason>,
@@ -138,7 +152,7 @@ impl Default for Node {
         Self {
             disk: Disk::new(DiskCondition::Intact),
             process: None,
-            incarnation: 0,
+            start_count: 0,
             clock_offset_us: 0,
             reports: Vec::new(),
             state_syncs: Vec::new(),

@@ -1,12 +1,13 @@
 //! Restarts with current, old and empty disks.
 
-use attestlog_consensus::{Input, Message, Report, StallReason, create_recovery_records};
+use attestlog_consensus::{Report, StallReason};
+use attestlog_types::NodeIndex;
 use attestlog_types::record::DiskCondition;
-use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{Certificate, GenesisNode, NodeIndex, Phase, Role, Vote};
+use attestlog_types::testing::TestCluster;
 
 use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
 use crate::node::Disk;
+use crate::recovery::recover_cluster;
 
 pub fn wipe_node(cluster: &mut Cluster, node: NodeIndex) {
     cluster.kill_node(node);
@@ -118,119 +119,8 @@ fn log_stops_while_a_third_is_amnesiac_until_operators_recover_it() {
     assert_eq!(cluster.get_status(0).stall_reason, Some(expected_reason));
     assert_eq!(cluster.get_status(2).stall_reason, Some(StallReason::NoQuorum { view }));
 
-    for verifier in [0, 1] {
-        recover_verifier(&mut cluster, verifier, view + 3, None);
-    }
-    cluster.wait_until_healthy(SECOND);
-    assert!(cluster.get_view() > view + 3);
-}
-
-fn recover_verifier(cluster: &mut Cluster, verifier: NodeIndex, last_view: u64, lock: Option<&Certificate>) {
-    cluster.kill_node(verifier);
-    let disk = &mut cluster.get_node(verifier).disk;
-    disk.records.extend(create_recovery_records(&disk.read_safety(), last_view, lock));
-    disk.mark_synced(disk.records.len());
-    cluster.start_node(verifier);
-}
-
-#[test]
-fn interrupted_recovery_leaves_a_verifier_amnesiac() {
-    let (mut cluster, last_view) = restore_all_but_observer(SECOND);
-    let lock = cluster.get_process(OBSERVER).core.get_highest_finality().cloned();
-    let records = create_recovery_records(&Default::default(), last_view, lock.as_ref());
-    for record_count in 1..=records.len() {
-        cluster.kill_node(0);
-        let disk = &mut cluster.get_node(0).disk;
-        *disk = Disk::new(DiskCondition::Empty);
-        disk.records.extend_from_slice(&records[..record_count]);
-        disk.mark_synced(record_count);
-        cluster.start_node(0);
-        assert_eq!(cluster.get_status(0).amnesiac, record_count < records.len(), "{record_count} records");
-    }
-}
-
-const OBSERVER: NodeIndex = 8;
-
-/// Returns a cluster in which every node but the observer has lost `lost_us` of the log, and its last view.
-fn restore_all_but_observer(lost_us: u64) -> (Cluster, u64) {
-    let keys = TestCluster::with_changes(&[1; 4], 4, 1, |document| {
-        let public_key = derive_test_key("observer").get_public_key();
-        document.nodes.push(GenesisNode {
-            name: "observer-0".into(),
-            role: Role::Observer,
-            stake: 0,
-            public_key,
-        });
-    });
-    let mut cluster = Cluster::start_with(keys, create_rotating_config(), 0);
-    cluster.run_for(SECOND);
-    let mut backup = cluster.get_node(OBSERVER).disk.clone();
-    backup.condition = DiskCondition::Restored;
-    backup.synced_count = backup.records.len();
-    cluster.run_for(lost_us);
-    let (height, view) = (cluster.get_height(), cluster.get_view());
-    cluster.wait_until(SECOND, |cluster| cluster.get_status(OBSERVER).final_height >= height);
-    (0..OBSERVER).for_each(|node| cluster.kill_node(node));
-    cluster.run_for(100 * MS);
-    for node in 0..OBSERVER {
-        cluster.get_node(node).disk = backup.clone();
-        cluster.get_node(node).served_height = 0;
-        cluster.start_node(node);
-    }
-    (cluster, view + 10)
-}
-
-/// The event loop checks that no final block is replaced.
-#[test]
-fn recovered_cluster_fetches_the_blocks_of_its_lock_from_an_observer() {
-    for lost_us in [100 * MS, 30 * SECOND] {
-        let (mut cluster, last_view) = restore_all_but_observer(lost_us);
-        cluster.filter =
-            Box::new(|from, _, message| from != OBSERVER || !matches!(message, Message::Certificates(_)));
-        let lock = cluster.get_process(OBSERVER).core.get_highest_finality().cloned();
-        (0..3).for_each(|verifier| recover_verifier(&mut cluster, verifier, last_view, lock.as_ref()));
-        cluster.wait_until_healthy(5 * SECOND);
-    }
-}
-
-#[test]
-fn observer_that_returns_before_the_recovered_cluster_resumes_keeps_its_blocks() {
-    let (mut cluster, last_view) = restore_all_but_observer(10 * SECOND);
-    cluster.pause_node(OBSERVER);
-    (0..2).for_each(|verifier| recover_verifier(&mut cluster, verifier, last_view, None));
-    cluster.run_for(SECOND);
-    cluster.resume_node(OBSERVER);
-    recover_verifier(&mut cluster, 2, last_view, None);
+    recover_cluster(&mut cluster, 0..3);
     cluster.wait_until_healthy(5 * SECOND);
-}
-
-/// Known limit: a certificate holds nothing that tells two logs apart, and a liar can announce any final header.
-#[test]
-#[should_panic(expected = "the liar has stopped the log")]
-fn liar_with_a_certificate_of_a_replaced_log_does_not_stop_the_recovered_cluster() {
-    let (mut cluster, last_view) = restore_all_but_observer(100 * MS);
-    let lock = cluster.get_process(OBSERVER).core.get_highest_finality().cloned();
-    (0..3).for_each(|verifier| recover_verifier(&mut cluster, verifier, last_view, lock.as_ref()));
-    cluster.wait_until_healthy(5 * SECOND);
-    let (view, height) = (cluster.get_view() + 100, cluster.get_height() + 10_000);
-    let vote =
-        Vote { phase: Phase::Attest, view, height, block_hash: cluster.genesis.get_header().compute_hash() };
-    let message = Message::Certificate(cluster.keys.sign_certificate(vote, 0..4));
-    (0..4).for_each(|node| cluster.apply_input(node, Input::Message { from: 4, message: message.clone() }));
-    cluster.run_for(SECOND);
-    let height = cluster.get_height();
-    cluster.run_for(10 * SECOND);
-    assert!(cluster.get_height() > height, "the liar has stopped the log");
-}
-
-#[test]
-fn observer_far_ahead_of_a_recovered_cluster_reports_the_fork() {
-    let (mut cluster, last_view) = restore_all_but_observer(30 * SECOND);
-    let block_hash = cluster.genesis.get_header().compute_hash();
-    let vote = Vote { phase: Phase::Commit, view: last_view + 1, height: 100, block_hash };
-    let message = Message::Certificate(cluster.keys.sign_certificate(vote, 0..3));
-    cluster.apply_input(OBSERVER, Input::Message { from: 4, message });
-    assert_eq!(cluster.get_status(OBSERVER).stall_reason, Some(StallReason::Fork { height: 100 }));
 }
 
 #[test]

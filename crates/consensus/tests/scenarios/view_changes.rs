@@ -3,9 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use attestlog_consensus::rules::Rank;
-use attestlog_consensus::{HandoverCertificate, Input, Message, TimeoutSet, TimeoutSignature, TipReport};
+use attestlog_consensus::rules::{Rank, VoteRecord};
+use attestlog_consensus::{
+    HandoverCertificate, Input, Message, Proposal, TimeoutSet, TimeoutSignature, TipReport,
+};
+use attestlog_types::Hash;
+use attestlog_types::record::Record;
 use attestlog_types::{NodeIndex, Phase, Vote};
+use borsh::BorshDeserialize;
 
 use crate::cluster::{Cluster, MS, SECOND};
 
@@ -74,12 +79,14 @@ fn log_continues_near_the_largest_view() {
         TimeoutSignature::sign(&cluster.committee, verifier, key, view, Rank::default())
     };
     let timeouts = TimeoutSet { view, signatures: (0..3).map(sign_timeout).collect() };
-    // A signer would take its own unrecorded timeout as proof of amnesia, so their records are advanced.
+    // A signer would take its own unrecorded timeout as proof of amnesia, so their vote records are advanced.
     for verifier in 0..3 {
         cluster.kill_node(verifier);
         let disk = &mut cluster.get_node(verifier).disk;
-        disk.records.extend(attestlog_consensus::create_recovery_records(&disk.read_safety(), view, None));
-        disk.mark_synced(disk.records.len());
+        let record = VoteRecord::<Hash>::deserialize(&mut &disk.read_safety()[&0][..]).unwrap();
+        let value =
+            borsh::to_vec(&(VoteRecord { timeout_view: view, ..record }, Vec::<Proposal>::new())).unwrap();
+        disk.append_and_sync([Record::Safety { key: 0, value: value.into() }]);
         cluster.start_node(verifier);
     }
     let message = Message::Handover(HandoverCertificate { timeouts, lock: None });

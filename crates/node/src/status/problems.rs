@@ -79,6 +79,7 @@ impl Shared {
             StallReason::AwaitingBlocks { .. } => ProblemKind::Replay,
             StallReason::Divergence { .. } => ProblemKind::Divergence,
             StallReason::Fork { .. } => ProblemKind::Fork,
+            StallReason::AwaitingRecovery { .. } => ProblemKind::Handshake,
             StallReason::Retired { .. } => ProblemKind::Retired,
             StallReason::NoSequencer => ProblemKind::NoSequencer,
             StallReason::NoQuorum { view } => {

@@ -175,9 +175,6 @@ impl EpochChain {
             return Ok(false);
         }
         certificate.check_survival(self.get_lineage())?;
-        if known_proof.is_none() && certificate.incarnation != self.get_incarnation() {
-            return Err(VerifyError::EndedIncarnation(certificate.incarnation));
-        }
         let committee = self.find_committee(epoch)?;
         certificate.check_finalizes(boundary)?;
         certificate.verify(committee)?;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{EpochChain, EpochProof, MAX_PAGE_BYTES};
 use crate::recovery::{IncarnationId, Lineage, MAX_LOCKED_BLOCKS, RecoveryProof, RecoveryProposal};
-use crate::{FinalityProof, Header, VerifyError};
+use crate::{Certificate, FinalityProof, Header, SignatureBatch, VerifyError};
 
 /// No header has this format, so no epoch proof begins with it.
 const RECOVERY_TAG: u8 = 0xff;
@@ -142,6 +142,24 @@ impl EpochChain {
             .verify(committee)
     }
 
+    /// Like `verify_anchored_finality`, for a proof whose holder has stored it. Only its header must survive: a recovery
+    /// may have replaced the descendant that has the certificate.
+    pub fn verify_stored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
+        let (header, lineage) = (&proof.header, self.get_lineage());
+        let is_replaced =
+            |it: &&Certificate| matches!(it.check_survival(lineage), Err(VerifyError::ReplacedBlock { .. }));
+        let Some(certificate) = proof.certificate.as_ref().filter(is_replaced) else {
+            self.check_stored_finality_epoch(proof)?;
+            return self.verify_anchored_finality(proof);
+        };
+        lineage.check_survival(certificate.incarnation, header.height, &header.compute_hash())?;
+        let (committee, mut batch) = (self.select_committee(header)?, SignatureBatch::default());
+        proof.check_skip_links(committee)?;
+        certificate.add_signatures(committee, &mut batch)?;
+        batch.verify()?;
+        self.check_current_keys(committee.epoch)
+    }
+
     /// Returns a chain without links that requires the same checkpoint. It takes the links of another incarnation.
     pub fn create_candidate(&self) -> Self {
         Self { checkpoint: self.checkpoint, ..Self::new(self.genesis.clone()) }
@@ -154,7 +172,7 @@ impl EpochChain {
     /// proves nothing.
     pub fn check_switch(&self, candidate: &Self, head: &Header) -> Result<(), VerifyError> {
         candidate.check_checkpoint_reached()?;
-        if !candidate.get_latest().has_same_verifiers(self.get_latest()) {
+        if !self.get_latest().overlaps_quorums_of(candidate.get_latest()) {
             let proofs = self.proofs.iter().zip(candidate.proofs.iter());
             let last_common_epoch = proofs.take_while(|(own, other)| own.boundary == other.boundary).count();
             self.check_current_keys(last_common_epoch as u64)?;
