@@ -53,12 +53,14 @@ impl<F: Field<N>, const N: usize> Point<F, N> {
     #[inline(always)]
     pub fn add(&mut self, addend: &Addend<F>, negation_mask: u8) {
         let c = self.t.multiply(&addend.product);
-        let a = self.y.subtract(&self.x).multiply(&addend.half_difference);
-        let b = self.y.add(&self.x).multiply(&addend.half_sum);
+        // Until they get their results, `x` and `y` hold the terms `A` and `B` of the formula, which saves two copies.
+        let (y_minus_x, y_plus_x) = (self.y.subtract(&self.x), self.y.add(&self.x));
+        self.x.set_product(&y_minus_x, &addend.half_difference);
+        self.y.set_product(&y_plus_x, &addend.half_sum);
         let (difference, sum) = (self.z.subtract(&c), self.z.add(&c));
         self.z.set_product(&difference, &sum);
         let (f, g) = (difference.blend(negation_mask, &sum), sum.blend(negation_mask, &difference));
-        let (e, h) = (b.subtract(&a), b.add(&a));
+        let (e, h) = (self.y.subtract(&self.x), self.y.add(&self.x));
         self.x.set_product(&f, &e);
         self.y.set_product(&g, &h);
         self.t.set_product(&e, &h);

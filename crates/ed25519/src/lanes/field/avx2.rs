@@ -5,6 +5,7 @@
 //! so with 8 and 3 it stays below `0.75 * 2^64`.
 
 use std::arch::x86_64::*;
+use std::hint::black_box;
 
 use zerocopy::transmute;
 
@@ -126,9 +127,8 @@ fn reduce(value: &Avx2Field) -> Avx2Field {
 #[inline]
 #[target_feature(enable = "avx2")]
 fn multiply_by_19(value: &Avx2Field) -> [__m256i; 10] {
-    // With a known factor the compiler emits a 64-bit multiplication, which takes three times the instructions.
-    let factor = pin_register(_mm256_set1_epi64x(19));
-    map_limbs!(i, _mm256_mul_epu32(value.0[i], factor))
+    // The compiler would otherwise emit a 64-bit multiplication, which takes five instructions.
+    map_limbs!(i, pin_register(_mm256_mul_epu32(value.0[i], _mm256_set1_epi64x(19))))
 }
 
 /// A product of two odd limbs counts twice, and one beyond the last column counts 19 times in the first ones.
@@ -138,6 +138,8 @@ fn set_product(output: &mut Avx2Field, left: &Avx2Field, right: &Avx2Field) {
     let wrapped = multiply_by_19(right);
     let mut columns = [_mm256_setzero_si256(); 10];
     map_limbs!(i, {
+        // Each row reads its operands from memory again, which leaves the registers to the columns.
+        let (right, wrapped) = (black_box(right), black_box(&wrapped));
         let factors = [left.0[i], _mm256_add_epi32(left.0[i], left.0[i])];
         map_limbs!(j, {
             let product =
@@ -155,6 +157,7 @@ fn square(value: &Avx2Field) -> Avx2Field {
     let wrapped = multiply_by_19(value);
     let mut columns = [_mm256_setzero_si256(); 10];
     map_limbs!(i, {
+        let (value, wrapped) = (black_box(value), black_box(&wrapped));
         let doubled = _mm256_add_epi32(value.0[i], value.0[i]);
         let factors = [value.0[i], doubled, _mm256_add_epi32(doubled, doubled)];
         map_limbs!(j, {
