@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use attestlog_types::{Hash, PublicKey};
+use attestlog_types::{Hash, IncarnationId, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Why a listener could not start.
@@ -51,6 +51,10 @@ pub enum Rejection {
     InvalidToken,
     #[error("the listener is at its limit of {limit} client connections")]
     TooManyConnections { limit: u64 },
+    #[error(
+        "the listener runs incarnation {expected}, the dialer {actual}, so one of them has missed a recovery"
+    )]
+    OtherIncarnation { expected: IncarnationId, actual: IncarnationId },
 }
 
 /// Why a frame was not queued.

@@ -38,8 +38,8 @@ pub use error::{ConnectError, ReadError, Rejection, SendError, StartError};
 pub use https::{create_https_config, describe_pem_error, read_certificates};
 #[cfg(feature = "peers")]
 pub use peer::{
-    BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, Route,
-    RoutePolicy, Runtimes, Usage, compute_max_message_bytes, fetch_epoch_proofs,
+    BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, PeerQuery,
+    Route, RoutePolicy, Runtimes, Usage, compute_max_message_bytes, query_peer,
 };
 #[cfg(feature = "peers")]
 pub use processor_time::measure_processor_time;

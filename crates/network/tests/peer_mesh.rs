@@ -5,8 +5,8 @@ mod common;
 use std::sync::Arc;
 
 use attestlog_network::{
-    DisseminationConfig, DisseminationMethod, Lane, PeerConfig, PeerHandler, PeerNetwork, Runtimes,
-    StartError, fetch_epoch_proofs,
+    DisseminationConfig, DisseminationMethod, Lane, PeerConfig, PeerHandler, PeerNetwork, PeerQuery,
+    Runtimes, StartError, query_peer,
 };
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{EpochChain, EpochConfig};
@@ -39,7 +39,8 @@ impl PeerHandler for Recorder {
         self.first_frame.lock().clone().filter(|_| lane == Lane::Sync)
     }
 
-    fn encode_epoch_proofs(&self, key: &PublicKey, from_epoch: u64) -> Option<Vec<u8>> {
+    fn answer_query(&self, key: &PublicKey, query: PeerQuery) -> Option<Vec<u8>> {
+        let PeerQuery::EpochProofs { from_epoch } = query else { return None };
         (*key == derive_test_key("retired").get_public_key()).then(|| vec![from_epoch as u8; 100_000])
     }
 
@@ -254,6 +255,31 @@ async fn plain_text_and_other_clusters_are_rejected() {
 }
 
 #[tokio::test]
+async fn only_nodes_of_one_incarnation_connect() {
+    let cluster = create_cluster(2);
+    let mut epochs = EpochChain::new(cluster.genesis.clone());
+    let proof =
+        TestKeys::new(&cluster).prove_recovery(&epochs, *cluster.genesis.get_header(), Vec::new(), u64::MAX);
+    epochs.append_link(proof).unwrap();
+    let [recovered, sequencer] = [0, 2].map(|node| {
+        let (config, own) = (create_config(&cluster, node), cluster.committee.get_node(node).clone());
+        let roster = Membership::new(epochs.clone(), None, false, own, config.key.clone()).roster;
+        Node::start(PeerConfig { roster, ..config }).unwrap()
+    });
+    let replaced = Node::start(create_config(&cluster, 1)).unwrap();
+    for (dialer, listener) in [(&replaced, &sequencer), (&sequencer, &replaced)] {
+        dialer.learn_address(listener);
+        dialer.network.send(listener.index, Lane::Sync, "request".into());
+        wait_until(async || dialer.network.get_statistics(Lane::Sync).dropped_frames == 1).await;
+    }
+    recovered.learn_address(&sequencer);
+    recovered.wait_until_connected(2).await;
+    assert!(
+        !sequencer.recorder.connected.lock().contains(&1) && replaced.recorder.connected.lock().is_empty()
+    );
+}
+
+#[tokio::test]
 async fn key_that_differs_from_the_genesis_is_a_start_error() {
     let config = PeerConfig { key: derive_test_key("other"), ..create_config(&create_cluster(1), 0) };
     assert!(Node::start(config).is_err_and(|error| error.to_string().contains("expected one of")));
@@ -381,7 +407,10 @@ async fn epoch_proofs_go_to_the_keys_that_the_handler_knows() {
     let node = Node::start(create_config(&cluster, 0)).unwrap();
     let (address, cluster_id) =
         (node.network.get_local_address().to_string(), cluster.genesis.get_cluster_id());
-    let fetch = async |label| fetch_epoch_proofs(&address, cluster_id, &derive_test_key(label), 7).await;
+    let fetch = async |label| {
+        query_peer(&address, cluster_id, &derive_test_key(label), PeerQuery::EpochProofs { from_epoch: 7 })
+            .await
+    };
     assert_eq!(fetch("retired").await.unwrap(), vec![7; 100_000]);
     assert!(fetch("unknown").await.is_err_and(|error| error.to_string().contains("no other member")));
 }

@@ -10,23 +10,20 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use attestlog_config::ClusterDirectory;
-use attestlog_network::{EpochStore, PeerNetwork, fetch_epoch_proofs};
-use attestlog_types::epoch::{ChainLink, EpochChain};
+use attestlog_network::{EpochStore, PeerNetwork, PeerQuery, query_peer};
+use attestlog_types::epoch::{ChainLink, EpochChain, EpochProof};
 use attestlog_types::{Hash, Membership, SigningKey};
-use rand::seq::IteratorRandom;
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::shared::{Event, Shared};
 
-/// A node without a new final block for this long may know no current member, and asks for proofs.
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_POLLED_ADDRESSES: usize = 8;
+pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Any former member can supply the proofs that lead to the current ones.
-fn list_known_addresses(
+pub fn list_known_addresses(
     directory: &ClusterDirectory,
     epochs: &EpochChain,
     excluded_names: &[String],
@@ -44,12 +41,13 @@ async fn fetch_peer_links(
     key: SigningKey,
     from_epoch: u64,
 ) -> Option<Vec<ChainLink>> {
-    let reply = timeout(FETCH_TIMEOUT, fetch_epoch_proofs(&address, cluster_id, &key, from_epoch)).await;
+    let reply =
+        timeout(FETCH_TIMEOUT, query_peer(&address, cluster_id, &key, PeerQuery::EpochProofs { from_epoch }))
+            .await;
     borsh::from_slice(&reply.ok()?.ok()?).ok()
 }
 
 /// Returns the valid links of the node at `address` as a candidate to replace `own`, or `None` without a reply.
-#[allow(dead_code, reason = "the follower of incarnations will call it")]
 pub async fn fetch_chain(address: &str, own: &EpochChain, key: &SigningKey) -> Option<EpochChain> {
     let (mut chain, cluster_id) = (own.create_candidate(), own.get_genesis().get_cluster_id());
     loop {
@@ -108,7 +106,7 @@ pub fn start_epoch_threads(
         Builder::new_current_thread().enable_all().build()?.block_on(async {
             tokio::join!(
                 apply_memberships(shared, &directory, &network, epoch_store),
-                poll_proofs(shared, &directory)
+                watch_own_id(shared, &directory)
             );
         });
         Ok(())
@@ -151,30 +149,38 @@ async fn apply_memberships(
     }
 }
 
-async fn poll_proofs(shared: &Shared, directory: &ClusterDirectory) {
+/// Returns the unverified epoch proofs that the node at `address` has beyond those of `membership`.
+pub async fn fetch_later_proofs(
+    directory: &ClusterDirectory,
+    address: String,
+    membership: &Membership,
+) -> Vec<Arc<EpochProof>> {
+    let keys = list_request_keys(directory, &membership.epochs, &membership.own.name, &membership.key);
+    let links = fetch_links([address], &membership.epochs, &keys).await.into_iter().flatten();
+    let proofs = links.filter_map(|link| match link {
+        ChainLink::Epoch(proof) => Some(proof),
+        ChainLink::Recovery(_) => None,
+    });
+    proofs.collect()
+}
+
+async fn watch_own_id(shared: &Shared, directory: &ClusterDirectory) {
     loop {
-        let height = shared.replica.chain.get_head().height;
         tokio::time::sleep(POLL_INTERVAL).await;
-        let membership = shared.replica.get_membership();
-        restart_if_id_changed(shared, directory, &membership);
-        if shared.replica.chain.get_head().height == height {
-            let addresses = list_known_addresses(directory, &membership.epochs, &[]).into_iter();
-            let addresses = addresses.choose_multiple(&mut rand::rng(), MAX_POLLED_ADDRESSES);
-            let keys =
-                list_request_keys(directory, &membership.epochs, &membership.own.name, &membership.key);
-            for links in fetch_links(addresses, &membership.epochs, &keys).await {
-                let proofs = links.into_iter().filter_map(|link| match link {
-                    ChainLink::Epoch(proof) => Some(proof),
-                    ChainLink::Recovery(_) => None,
-                });
-                shared.send_event(Event::EpochProofs(proofs.collect()));
-            }
-        }
+        restart_if_id_changed(shared, directory, &shared.replica.get_membership());
+    }
+}
+
+/// Executes this program again, which is as safe as a crash. Returns only if that fails.
+pub fn restart_process() -> std::io::Error {
+    match std::env::current_exe() {
+        Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
     }
 }
 
 /// A proposal that follows a cancelled one can give a joining node another id. Every part of the process holds the id,
-/// so the process starts again, which is as safe as a crash.
+/// so the process starts again.
 pub fn restart_if_id_changed(shared: &Shared, directory: &ClusterDirectory, membership: &Membership) {
     let Membership { epochs, own, .. } = membership;
     if epochs.find_member_by_name(&own.name).is_none()
@@ -185,10 +191,7 @@ pub fn restart_if_id_changed(shared: &Shared, directory: &ClusterDirectory, memb
             id = member.id,
             "restarting, because the approved proposal gives this node another id"
         );
-        let error = match std::env::current_exe() {
-            Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
-            Err(error) => error,
-        };
+        let error = restart_process();
         shared.send_event(Event::Failure(anyhow!("cannot restart with the id {}: {error}", member.id)));
     }
 }

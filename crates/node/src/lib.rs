@@ -10,7 +10,8 @@
 //! | `clients` | the client port and HTTP |
 //! | `intake` | a sequencer's receipts, credits and batches |
 //! | `clock` | keeping the cluster's time |
-//! | `epochs` | the members' addresses, and epoch proofs while the log stands still |
+//! | `epochs` | the members' addresses and `epochs.bin` |
+//! | `incarnations` | epoch proofs and recoveries, while the log stands still |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
 //! | `history`, `history-merge` | an observer's account history index |
 
@@ -30,6 +31,7 @@ mod faults;
 mod fresh_reads;
 mod history;
 mod host;
+mod incarnations;
 mod intake;
 mod journal;
 mod key_run_file;

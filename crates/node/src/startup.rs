@@ -36,6 +36,7 @@ use crate::execution::start_executor;
 use crate::fresh_reads::CommitHeightExchange;
 use crate::history::start_history;
 use crate::host::NodeHost;
+use crate::incarnations::IncarnationSearch;
 use crate::intake::start_intake;
 use crate::journal::Journal;
 use crate::key_run_file::KeyRunFile;
@@ -79,6 +80,8 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
     let membership = load_membership(directory, name, &store)?;
+    let incarnation_search = IncarnationSearch::new(directory, &store, &membership);
+    incarnation_search.search_once(&membership)?;
     if directory.load_peer_config(&membership)?.is_single_machine() {
         config.tuning.max_mesh_verifiers.get_or_insert(MAX_SINGLE_MACHINE_MESH_VERIFIERS);
     }
@@ -134,6 +137,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let receiver = Arc::new(PeerReceiver::new(shared.clone()));
     let network = PeerNetwork::start(directory.load_peer_config(&membership)?, runtimes, receiver)?;
     start_epoch_threads(&shared, directory, &network)?;
+    incarnation_search.start_thread(&shared)?;
     shared.survey.set_network(network.clone());
     shared.commit_heights.set_network(network.clone());
     start_clock(&shared, network.clone())?;

@@ -3,7 +3,11 @@
 //! Consensus within an incarnation is one step, in which a quorum of verifiers with equal heads extends them.
 //! `signing_rules` checks what that stands for. The adversary picks every step and every proposal, and its verifier
 //! signs everything in every incarnation.
+//!
+//! The production `IncarnationRecord` decides whether a process approves, votes and enters. A disabled rule gives it a
+//! false input, or overrides its result.
 
+use attestlog_consensus::rules::IncarnationRecord;
 use stateright::{Model, Property};
 
 use crate::properties::{self, FENCE, RUNNING_LOG, SINGLE_CHAIN, Scenario};
@@ -146,7 +150,7 @@ impl Bounds {
         incarnation: Incarnation,
     ) -> impl Iterator<Item = (ProcessIndex, Disk)> {
         state.iter_disks().filter(move |(process, disk)| {
-            let is_stopped = disk.signed_recovery.is_some() && self.is_enabled(Rule::StopBeforeSigning);
+            let is_stopped = disk.to_record().is_stopped() && self.is_enabled(Rule::StopBeforeSigning);
             disk.incarnation == incarnation && !disk.is_amnesiac && !is_stopped && !self.is_client(*process)
         })
     }
@@ -164,26 +168,34 @@ impl Bounds {
     fn collect_replies(&self, state: &mut State) {
         for incarnation in state.iter_incarnations().filter(|_| self.is_enabled(Rule::FreshQuorum)) {
             let (voters, slot) = (self.get_voters(state, incarnation), get_slot(incarnation));
-            for disk in
-                state.iter_disks_mut().filter(|disk| disk.incarnation != incarnation && !disk.has_left[slot])
-            {
+            for disk in state.iter_disks_mut().filter(|disk| disk.to_record().may_follow(incarnation)) {
                 disk.repliers[slot] |= voters;
             }
         }
     }
 
-    fn may_sign(&self, state: &State, verifier: ProcessIndex, disk: Disk, recovery: &Recovery) -> bool {
-        has_member(self.get_verifiers(), verifier)
+    /// Returns the verifier's record after its approval, unless it refuses.
+    fn record_approval(
+        &self,
+        state: &State,
+        verifier: ProcessIndex,
+        disk: Disk,
+        index: RecoveryIndex,
+    ) -> Option<IncarnationRecord<Incarnation, ()>> {
+        let (recovery, mut record) = (&state.recoveries[index], disk.to_record());
+        let is_offered = has_member(self.get_verifiers(), verifier)
             && !recovery.is_forged
-            && (recovery.number > state.get_highest_number(disk) || self.is_enabled(Rule::FreshQuorum))
-            && (has_member(recovery.listed_verifiers, verifier) || !self.is_enabled(Rule::DiskNonce))
-            && (state.extends(recovery.base, disk.head) || !self.is_enabled(Rule::BaseExtendsHead))
+            && (recovery.number > state.get_highest_number(disk) || self.is_enabled(Rule::FreshQuorum));
+        let is_listed = has_member(recovery.listed_verifiers, verifier) || !self.is_enabled(Rule::DiskNonce);
+        let keeps_head = state.extends(recovery.base, disk.head) || !self.is_enabled(Rule::BaseExtendsHead);
+        (is_offered && record.record_approval(Some(index), is_listed.then_some(()), keeps_head).is_ok())
+            .then_some(record)
     }
 
     fn may_enter(&self, state: &State, verifier: ProcessIndex, disk: Disk, recovery: RecoveryIndex) -> bool {
         let proof = &state.recoveries[recovery];
         let has_signed = !self.is_enabled(Rule::LastSignature) && has_member(proof.signers, verifier);
-        self.is_proof(proof) && (disk.signed_recovery == Some(recovery) || has_signed)
+        self.is_proof(proof) && (disk.to_record().awaits_proof(Some(recovery)) || has_signed)
     }
 
     fn may_follow(&self, state: &State, disk: Disk, incarnation: Incarnation) -> bool {
@@ -218,7 +230,7 @@ impl Bounds {
     }
 
     fn add_process_steps(&self, state: &State, process: ProcessIndex, disk: Disk, steps: &mut Vec<Step>) {
-        if disk.signed_recovery.is_none() {
+        if !disk.to_record().is_stopped() {
             let is_accepted = |block: &BlockIndex| {
                 state.get_height(*block) > state.get_height(disk.head)
                     && (state.blocks[*block].incarnation == disk.incarnation
@@ -233,8 +245,8 @@ impl Bounds {
                 steps.push(Step::Rejoin { verifier: process, head });
             }
         }
-        for (recovery, proposal) in state.recoveries.iter().enumerate() {
-            if self.may_sign(state, process, disk, proposal) {
+        for recovery in 0..state.recoveries.len() {
+            if self.record_approval(state, process, disk, recovery).is_some() {
                 steps.push(Step::Sign { verifier: process, recovery });
             }
             if self.may_enter(state, process, disk, recovery) {
@@ -300,7 +312,7 @@ impl Bounds {
         state: &mut State,
         process: ProcessIndex,
         incarnation: Incarnation,
-        is_amnesiac: bool,
+        may_be_amnesiac: bool,
     ) {
         let (head, base) = (get_disk(state, process).head, state.get_base(incarnation));
         if state.blocks[head].incarnation != incarnation {
@@ -311,8 +323,10 @@ impl Bounds {
             move_head(state, process, base);
         }
         let disk = get_disk(state, process);
-        disk.has_left[get_slot(disk.incarnation)] = self.is_enabled(Rule::NoReturn);
-        *disk = Disk { has_left: disk.has_left, ..Disk::new(incarnation, disk.head, is_amnesiac) };
+        let mut record = disk.to_record();
+        let is_amnesiac = record.enter_incarnation(incarnation) && may_be_amnesiac;
+        record.left_incarnations.retain(|_| self.is_enabled(Rule::NoReturn));
+        *disk = Disk::new(incarnation, disk.head, is_amnesiac).with_record(&record);
     }
 }
 
@@ -335,15 +349,22 @@ fn replace_nonces(state: &mut State, verifiers: ProcessSet) {
 }
 
 /// The verifier first stores the base. Without `Rule::BaseExtendsHead` it discards its other blocks.
-fn sign_recovery(state: &mut State, verifier: ProcessIndex, recovery: RecoveryIndex) {
+fn sign_recovery(
+    state: &mut State,
+    verifier: ProcessIndex,
+    recovery: RecoveryIndex,
+    record: &IncarnationRecord<Incarnation, ()>,
+) {
     let previous = *get_disk(state, verifier);
     let proposal = &mut state.recoveries[recovery];
     proposal.signers |= 1 << verifier;
     if let Err(index) = proposal.ended_incarnations.binary_search(&previous.incarnation) {
         proposal.ended_incarnations.insert(index, previous.incarnation);
     }
-    *get_disk(state, verifier) = Disk { head: proposal.base, signed_recovery: Some(recovery), ..previous };
-    replace_nonces(state, 1 << verifier);
+    *get_disk(state, verifier) = Disk { head: proposal.base, ..previous.with_record(record) };
+    if record.disk_nonce.is_none() {
+        replace_nonces(state, 1 << verifier);
+    }
 }
 
 impl Model for Bounds {
@@ -403,10 +424,17 @@ impl Model for Bounds {
                 get_disk(&mut state, verifier).is_amnesiac = false;
             }
             Step::Propose { base } => self.propose_recovery(&mut state, base),
-            Step::Sign { verifier, recovery } => sign_recovery(&mut state, verifier, recovery),
-            Step::Enter { verifier, recovery } => {
-                self.enter_incarnation(&mut state, verifier, Some(recovery), false)
+            Step::Sign { verifier, recovery } => {
+                let record =
+                    self.record_approval(previous, verifier, *get_disk(&mut state, verifier), recovery)?;
+                sign_recovery(&mut state, verifier, recovery, &record)
             }
+            Step::Enter { verifier, recovery } => self.enter_incarnation(
+                &mut state,
+                verifier,
+                Some(recovery),
+                self.is_enabled(Rule::LastSignature),
+            ),
             Step::Follow { process, incarnation } => {
                 let disk = *get_disk(&mut state, process);
                 // A signer has stopped already. A round can also be older than an incarnation's first block.
@@ -415,8 +443,8 @@ impl Model for Bounds {
                 {
                     state.violated_property = Some(RUNNING_LOG);
                 }
-                let is_amnesiac = self.is_enabled(Rule::AmnesiacEntry) && !self.is_client(process);
-                self.enter_incarnation(&mut state, process, incarnation, is_amnesiac);
+                let may_be_amnesiac = self.is_enabled(Rule::AmnesiacEntry) && !self.is_client(process);
+                self.enter_incarnation(&mut state, process, incarnation, may_be_amnesiac);
             }
         }
         self.collect_replies(&mut state);

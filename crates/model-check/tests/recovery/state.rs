@@ -1,5 +1,7 @@
 //! The state of the model: the final blocks of every incarnation, the proposed recoveries, and each process's disk.
 
+use attestlog_consensus::rules::IncarnationRecord;
+
 pub type BlockIndex = usize;
 pub type RecoveryIndex = usize;
 pub type ProcessIndex = usize;
@@ -63,6 +65,22 @@ impl Disk {
             repliers: Default::default(),
             has_left: Default::default(),
         }
+    }
+
+    /// Returns the input of the production rules. `Recovery::listed_verifiers` tracks which proposals list the nonce.
+    pub fn to_record(self) -> IncarnationRecord<Incarnation, ()> {
+        let incarnations = std::iter::once(None).chain((0..MAX_RECOVERY_COUNT).map(Some));
+        IncarnationRecord {
+            incarnation: self.incarnation,
+            disk_nonce: Some(()),
+            approved: self.signed_recovery.map(Some),
+            left_incarnations: incarnations.filter(|it| self.has_left[get_slot(*it)]).collect(),
+        }
+    }
+
+    pub fn with_record(mut self, record: &IncarnationRecord<Incarnation, ()>) -> Self {
+        record.left_incarnations.iter().for_each(|it| self.has_left[get_slot(*it)] = true);
+        Self { incarnation: record.incarnation, signed_recovery: record.approved.flatten(), ..self }
     }
 }
 

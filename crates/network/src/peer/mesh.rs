@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use attestlog_types::{Budget, Hash, NodeIndex, NodeTable, PublicKey, Roster, SigningKey};
+use attestlog_types::{Budget, Hash, IncarnationId, NodeIndex, NodeTable, PublicKey, Roster, SigningKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -14,9 +14,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::broadcast::Broadcaster;
 use super::budgets::{PeerBudgets, Usage};
-use super::epoch_proofs::{PROOF_BUDGET, send_proofs};
 use super::lane::{Lane, LaneCounters};
 use super::link::Link;
+use super::queries::{PeerQuery, QUERY_BUDGET, send_answer};
 use super::{PeerConfig, PeerHandler, Runtimes};
 use crate::dissemination::{RelayGroups, SessionId};
 use crate::error::{ConnectError, Rejection, StartError};
@@ -31,11 +31,10 @@ pub(super) enum PeerRequest {
     Link {
         lane: Lane,
         session: SessionId,
+        incarnation: IncarnationId,
     },
     /// One frame follows the reply, and the connection ends.
-    EpochProofs {
-        from_epoch: u64,
-    },
+    Query(PeerQuery),
 }
 
 struct Peer {
@@ -86,7 +85,7 @@ pub(super) struct Mesh {
     pub runtimes: Runtimes,
     pub broadcaster: Broadcaster,
     pub budgets: PeerBudgets,
-    pub proof_budget: Mutex<Budget>,
+    pub query_budget: Mutex<Budget>,
     cluster_id: Hash,
     start: Instant,
     session: SessionId,
@@ -109,7 +108,7 @@ impl Mesh {
             )?),
             broadcaster: Broadcaster::new(&config, session),
             budgets: PeerBudgets::new(&config.roster.nodes, config.node),
-            proof_budget: Mutex::new(PROOF_BUDGET),
+            query_budget: Mutex::new(QUERY_BUDGET),
             cluster_id: config.roster.nodes.get_cluster_id(),
             start: Instant::now(),
             node: config.node,
@@ -233,7 +232,8 @@ impl Mesh {
         }
         let (connector, detection) = (&identity.connector, FailureDetection::FAST);
         let dialer = Dialer { connector, cluster_id: self.cluster_id, expected_keys, detection };
-        let request = PeerRequest::Link { lane, session: self.session };
+        let request =
+            PeerRequest::Link { lane, session: self.session, incarnation: roster.nodes.get_incarnation() };
         let (stream, session) = dialer.dial(&self.get_peer_address(peer), request).await?;
         self.broadcaster.set_session(peer, session);
         Ok((self.prepare_stream(stream, peer, lane)?, identity.public_key))
@@ -242,21 +242,23 @@ impl Mesh {
     pub async fn accept_peer(self: Arc<Self>, socket: TcpStream) -> Result<(), ConnectError> {
         enum Admitted {
             Link(NodeIndex, Lane),
-            EpochProofs(Vec<u8>),
+            Query(Vec<u8>),
         }
         let admit = |key: Option<PublicKey>, request| {
             let key = key.ok_or(Rejection::MalformedHello)?;
             let admitted = match request {
-                PeerRequest::Link { lane, session } => {
+                PeerRequest::Link { lane, session, incarnation } => {
+                    let expected = self.get_roster().nodes.get_incarnation();
+                    if incarnation != expected {
+                        return Err(Rejection::OtherIncarnation { expected, actual: incarnation });
+                    }
                     let peer = self.get_roster().find_key_owner(&key).filter(|peer| *peer != self.node);
                     if let Some(peer) = peer.filter(|_| !self.is_retired_key(Some(key))) {
                         self.broadcaster.set_session(peer, session);
                     }
                     peer.map(|it| Admitted::Link(it, lane))
                 }
-                PeerRequest::EpochProofs { from_epoch } => {
-                    self.handler.encode_epoch_proofs(&key, from_epoch).map(Admitted::EpochProofs)
-                }
+                PeerRequest::Query(query) => self.handler.answer_query(&key, query).map(Admitted::Query),
             };
             Ok((self.session, admitted.ok_or(Rejection::UnknownNode(key))?))
         };
@@ -270,7 +272,7 @@ impl Mesh {
                     .offer_stream(self.prepare_stream(stream, peer, lane)?, own_key);
                 Ok(())
             }
-            (stream, Admitted::EpochProofs(proofs)) => send_proofs(&self, stream, proofs).await,
+            (stream, Admitted::Query(answer)) => send_answer(&self, stream, answer).await,
         }
     }
 

@@ -1,12 +1,12 @@
-//! The peer mesh: one connection for each pair of nodes and each lane.
+//! The peer mesh: one connection for each pair of nodes of one incarnation and each lane.
 
 mod broadcast;
 mod budgets;
 mod connection;
-mod epoch_proofs;
 mod lane;
 mod link;
 mod mesh;
+mod queries;
 mod reader;
 mod route;
 
@@ -22,8 +22,8 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 pub use budgets::{BudgetStatistics, Usage, compute_max_message_bytes};
-pub use epoch_proofs::fetch_epoch_proofs;
 pub use lane::{Lane, LaneStatistics};
+pub use queries::{PeerQuery, query_peer};
 pub use route::{Route, RoutePolicy};
 
 use crate::descriptors::DescriptorBudget;
@@ -83,8 +83,8 @@ pub trait PeerHandler: Send + Sync + 'static {
         Some(message)
     }
 
-    /// Answers `fetch_epoch_proofs`. Returns `None` unless a member of some epoch had `key`.
-    fn encode_epoch_proofs(&self, _key: &PublicKey, _from_epoch: u64) -> Option<Vec<u8>> {
+    /// Answers `query_peer`. Returns `None` to refuse `key`, which can be anybody's.
+    fn answer_query(&self, _key: &PublicKey, _query: PeerQuery) -> Option<Vec<u8>> {
         None
     }
 

@@ -1,8 +1,9 @@
-//! Exchanges epoch proofs outside the mesh, for a node whose known keys may all have been retired.
+//! Single requests outside the mesh, for a node that may know no current key or be of another incarnation.
 //!
-//! The proofs verify by themselves, so the dialer accepts any listener. The listener serves the keys of every epoch.
+//! The replies verify by themselves, so the dialer accepts any listener.
 
 use attestlog_types::{Budget, Hash, SigningKey};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::mesh::{Mesh, PeerRequest};
@@ -15,20 +16,25 @@ use crate::tls::create_connector;
 
 const MAX_REPLY_BYTES: usize = 4 << 20;
 /// The bytes for all requests together. A retired key may have leaked, and must not take the members' bandwidth.
-pub(super) const PROOF_BUDGET: Budget = Budget::new(4_000_000, 2_000_000);
+pub(super) const QUERY_BUDGET: Budget = Budget::new(4_000_000, 2_000_000);
 
-/// Returns the result of `PeerHandler::encode_epoch_proofs` on the node at `address`.
-pub async fn fetch_epoch_proofs(
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PeerQuery {
+    EpochProofs { from_epoch: u64 },
+    Incarnation { challenge: Hash },
+}
+
+/// Returns the result of `PeerHandler::answer_query` on the node at `address`.
+pub async fn query_peer(
     address: &str,
     cluster_id: Hash,
     key: &SigningKey,
-    from_epoch: u64,
+    query: PeerQuery,
 ) -> Result<Bytes, ConnectError> {
     let connector =
         &create_connector(key).map_err(|error| ConnectError::Tls(std::io::Error::other(error)))?;
     let dialer = Dialer { connector, cluster_id, expected_keys: &[], detection: FailureDetection::FAST };
-    let (mut stream, _): (_, SessionId) =
-        dialer.dial(address, PeerRequest::EpochProofs { from_epoch }).await?;
+    let (mut stream, _): (_, SessionId) = dialer.dial(address, PeerRequest::Query(query)).await?;
     limit_handshake_time(async {
         Ok(FrameDecoder::new(MAX_REPLY_BYTES).read_frame(&mut stream).await?.payload)
     })
@@ -36,13 +42,13 @@ pub async fn fetch_epoch_proofs(
 }
 
 /// Closes the connection instead if the budget is exhausted. The dialer then asks another node.
-pub(super) async fn send_proofs(
+pub(super) async fn send_answer(
     mesh: &Mesh,
     mut stream: SecureStream,
-    proofs: Vec<u8>,
+    answer: Vec<u8>,
 ) -> Result<(), ConnectError> {
-    if !mesh.proof_budget.lock().try_charge(proofs.len() as u64, mesh.get_monotonic_us()) {
+    if !mesh.query_budget.lock().try_charge(answer.len() as u64, mesh.get_monotonic_us()) {
         return Ok(());
     }
-    limit_handshake_time(async { Ok(write_message(&mut stream, proofs).await?) }).await
+    limit_handshake_time(async { Ok(write_message(&mut stream, answer).await?) }).await
 }
