@@ -190,7 +190,7 @@ pub enum StallReason {
         dissenting_stake: u64,
         total_stake: u64,
     },
-    /// Finality certificates conflict, so a third or more of the stake is faulty. The node has stopped.
+    /// A recovery has replaced the final block, or a third of the stake has signed conflicting ones. The node has stopped.
     Fork {
         height: u64,
     },

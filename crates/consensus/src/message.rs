@@ -144,12 +144,6 @@ pub enum Message {
     },
     /// Consecutive proofs. It answers a request, or any message of an ended epoch (E5).
     EpochProofs(Vec<Arc<EpochProof>>),
-    /// The sender's final header, which opens each connection, or one that shows that the recipient's is of a replaced log.
-    FinalHead(Box<FinalityProof>),
-    /// An amnesiac can neither vote in `view` nor sign its timeout, so the sequencer should not wait for it.
-    Abstention {
-        view: u64,
-    },
     /// From a verifier, how long its syncs take. From a sequencer, how long those of a quorum take. 0 withdraws it.
     SlowSyncs {
         duration_us: u64,
@@ -255,7 +249,6 @@ impl Message {
             | Self::Dissent(_)
             | Self::EpochProofs(_)
             | Self::Overdue { .. } => TrafficClass::Bulk,
-            Self::FinalHead(proof) if !proof.descendants.is_empty() => TrafficClass::Bulk,
             Self::FinalBlocks { .. } | Self::Chain(_) => TrafficClass::Sync,
             _ => TrafficClass::Control,
         }

@@ -14,8 +14,6 @@ const SYNC_REPLY_TAG: u8 = 1;
 
 /// Above any result of `select_epoch_proofs`.
 const MAX_EPOCH_PROOFS_BYTES: usize = 2 << 20;
-/// Above the headers from any block to the next stored certificate, which a segment has for every 256th.
-const MAX_DESCENDANTS_BYTES: usize = 256 << 10;
 
 /// What is known of a frame without decoding it.
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +65,6 @@ impl FrameSummary {
                 (is_from_sequencer && committee.is_sequencer(to), MAX_BLOCK_BYTES)
             }
             (_, Some(MessageKind::EpochProofs), Lane::Bulk) => (true, MAX_EPOCH_PROOFS_BYTES),
-            (_, Some(MessageKind::FinalHead), Lane::Bulk) => (true, MAX_DESCENDANTS_BYTES),
             (_, Some(MessageKind::Dissent), Lane::Bulk) => (is_verifier_to_sequencer, 8 * MAX_BLOCK_ENTRIES),
             (
                 _,
@@ -89,7 +86,6 @@ impl FrameSummary {
                     MessageKind::Timeout
                     | MessageKind::Tips
                     | MessageKind::Complaint
-                    | MessageKind::Abstention
                     | MessageKind::OverdueAcknowledgement
                     | MessageKind::ProbeReply
                     | MessageKind::RotationRequest
@@ -116,7 +112,6 @@ mod tests {
     use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
     use attestlog_consensus::{Certificates, HandoverCertificate, Message, TimeoutSet, TimeoutSignature};
     use attestlog_types::testing::TestCluster;
-    use attestlog_types::{FinalityProof, Hash, Header};
 
     use super::*;
 
@@ -149,18 +144,6 @@ mod tests {
         }
         let reply = PeerFrame::Sync(SyncMessage::Reply(SyncRequest::Head, SyncReply::Unavailable));
         assert_eq!(FrameSummary::from_frame(&reply).classify(&committee, 0, 5), Ok(FrameClass::Reply));
-    }
-
-    #[test]
-    fn final_header_with_the_longest_path_to_a_stored_certificate_is_permitted() {
-        let keys = TestCluster::new(&[1; 4], 1, 1);
-        let hash = Some(Hash::ZERO);
-        let base = *keys.committee.get_base_header();
-        let header = Header { version: 2, next_epoch_hash: hash, skip_hash: hash, tables_hash: hash, ..base };
-        let certificate = Some(keys.certify_header(&base));
-        let proof = FinalityProof { header, descendants: vec![header; 256], certificate };
-        let summary = FrameSummary::from_frame(&PeerFrame::Consensus(Message::FinalHead(Box::new(proof))));
-        assert_eq!(summary.classify(&keys.committee, 0, 1), Ok(FrameClass::Message));
     }
 
     #[test]

@@ -16,7 +16,7 @@ mod routing;
 mod settings;
 mod state_probe;
 
-pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version, create_head_frame};
+pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version};
 pub use epoch_exchange::{is_independent_of_sender, select_epoch_proofs};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};
 pub use frame_policy::FrameSummary;

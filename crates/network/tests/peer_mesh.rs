@@ -27,16 +27,11 @@ struct Recorder {
     frames: Mutex<Vec<(NodeIndex, Lane, Bytes)>>,
     connected: Mutex<Vec<NodeIndex>>,
     disconnected: Mutex<Vec<NodeIndex>>,
-    first_frame: Mutex<Option<Bytes>>,
 }
 
 impl PeerHandler for Recorder {
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes) {
         self.frames.lock().push((from, lane, frame));
-    }
-
-    fn create_first_frame(&self, lane: Lane) -> Option<Bytes> {
-        self.first_frame.lock().clone().filter(|_| lane == Lane::Sync)
     }
 
     fn answer_query(&self, key: &PublicKey, query: PeerQuery) -> Option<Vec<u8>> {
@@ -443,14 +438,4 @@ async fn previous_key_neither_speaks_for_its_node_nor_takes_over_its_link() {
     wait_until(async || !second_process.recorder.disconnected.lock().is_empty()).await;
     sequencer.network.send(0, Lane::Control, "reply".into());
     assert_eq!(verifier.take_frames(1).await, [(1, Lane::Control, "reply".into())]);
-}
-
-#[tokio::test]
-async fn first_frame_precedes_a_frame_that_was_queued_before_the_connection() {
-    let nodes = start_nodes(&create_cluster(2), DisseminationConfig::default()).await;
-    let frames = ["first", "queued"].map(Bytes::from);
-    *nodes[0].recorder.first_frame.lock() = Some(frames[0].clone());
-    assert!(!nodes[0].network.is_connected(1, Lane::Sync));
-    nodes[0].network.send(1, Lane::Sync, frames[1].clone());
-    assert_eq!(nodes[1].take_frames(2).await, frames.map(|frame| (0, Lane::Sync, frame)));
 }

@@ -49,14 +49,7 @@ impl ProtocolState {
     }
 
     pub fn send_certificates(&self, context: &mut Context, to: Recipients) {
-        let mut certificates = self.get_highest_certificates();
-        // Until a quorum confirms the epoch, a boundary known only from its proof may be one that a restore replaced.
-        certificates.finality.take_if(|Certificate { vote, .. }| {
-            !self.is_handshake_complete()
-                && vote.get_epoch() < context.committee.epoch
-                && vote.height > self.tree.get_final_height()
-        });
-        context.outbox.send(to, Message::Certificates(Box::new(certificates)));
+        context.outbox.send(to, Message::Certificates(Box::new(self.get_highest_certificates())));
     }
 
     /// Returns a verified certificate of the same vote. It can be an earlier one, so the caller must not

@@ -283,7 +283,7 @@ impl Core {
                 context.clock.get_now_us(),
             ),
             // The driver answers these.
-            Message::EpochProofsRequest { .. } | Message::EpochProofs(_) | Message::FinalHead(_) => {}
+            Message::EpochProofsRequest { .. } | Message::EpochProofs(_) => {}
             Message::Evidence(evidence) => self.handle_evidence(*evidence),
             Message::Ping { sent_us, nearest_sequencer, round_trip_us } => {
                 self.sequencer.round.record_round_trip(&context.committee, from, round_trip_us);
@@ -318,14 +318,12 @@ impl Core {
             }
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),
-            Message::Abstention { view } if is_to_sequencer => self.timeouts.record_abstention(from, view),
             Message::Dissent(dissent) if is_to_sequencer => {
                 self.divergence.handle_dissent(context, protocol, from, *dissent)
             }
             Message::Vote { .. }
             | Message::Timeout(_)
             | Message::Tips { .. }
-            | Message::Abstention { .. }
             | Message::RotationRequest { .. }
             | Message::Dissent(_)
             | Message::OverdueAcknowledgement

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use attestlog_types::record::{DiskCondition, RecoveredState};
 use attestlog_types::recovery::DiskNonce;
-use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role, get_view_epoch};
+use attestlog_types::{Certificate, Domain, NodeIndex, Phase, Role, VerifyError, get_view_epoch};
 
 use super::{Context, Core, ProtocolState, VerifierState};
 use crate::handover::{get_first_base, get_view_block};
@@ -21,12 +21,11 @@ pub(super) struct Handshake {
     nonce: [u8; 32],
     replied_verifiers: BTreeSet<NodeIndex>,
     request_us: u64,
-    observer_request_us: u64,
 }
 
 impl Handshake {
     pub fn new(nonce: [u8; 32]) -> Self {
-        Self { nonce, replied_verifiers: BTreeSet::new(), request_us: 0, observer_request_us: 0 }
+        Self { nonce, replied_verifiers: BTreeSet::new(), request_us: 0 }
     }
 
     pub fn sum_replied_stake(&self, context: &Context, protocol: &ProtocolState) -> u64 {
@@ -34,24 +33,7 @@ impl Handshake {
         context.sum_stake(self.replied_verifiers.iter().copied().chain(own_reply))
     }
 
-    /// A verifier that operators recovered has forgotten its locks, and an observer can hold the only copy.
-    /// Unlike the other roles, observers send no certificate unless they are asked.
-    fn request_observer_certificates(&mut self, context: &mut Context, protocol: &ProtocolState) {
-        let record = protocol.rules.get_record();
-        let is_recovering = !record.is_amnesiac
-            && record.forgotten_view > 0
-            && protocol.rules.get_lock().view <= record.forgotten_view;
-        if is_recovering
-            && context.clock.poll_periodic(&mut self.observer_request_us, context.config.resend_interval_us)
-        {
-            for observer in context.committee.get_observers() {
-                context.outbox.send(Recipients::Node(observer), Message::CertificatesRequest);
-            }
-        }
-    }
-
     pub fn advance(&mut self, context: &mut Context, protocol: &mut ProtocolState) {
-        self.request_observer_certificates(context, protocol);
         if protocol.is_handshake_complete() {
             return;
         }
@@ -147,6 +129,12 @@ impl Core {
         let recovery = membership.committee.find_recovery();
         if recovery.is_some() {
             self.protocol.rules.observe_recovery(get_first_base(&membership.committee));
+        }
+        // The journal can take a final block after the node has stored the recovery that replaces it.
+        if let Some(Err(VerifyError::ReplacedBlock { height })) =
+            recovered.final_certificate.as_ref().map(|it| it.check_survival(membership.epochs.get_lineage()))
+        {
+            self.protocol.tree.record_fork(height);
         }
         let base_certificate = recovery.and_then(|recovery| recovery.certificate.as_ref());
         let certificates = recovered.final_certificate.iter().chain(base_certificate).chain(&stored.lock);

@@ -23,6 +23,11 @@ impl Core {
         self.protocol.get_highest_finality()
     }
 
+    /// Returns whether this node has found a fork or approved a recovery. It then takes no part in the log.
+    pub fn is_stopped(&self) -> bool {
+        self.protocol.is_stopped()
+    }
+
     pub fn get_final_height(&self) -> u64 {
         self.protocol.tree.get_final_height()
     }

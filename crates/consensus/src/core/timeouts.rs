@@ -18,22 +18,11 @@ pub(super) struct TimeoutCollector {
     unproven: BTreeMap<NodeIndex, TimeoutSignature>,
     /// By verifier, its latest report, and the view below which the report is complete.
     reports: BTreeMap<NodeIndex, (u64, TipReport)>,
-    /// By verifier, the view of its latest `Message::Abstention`.
-    abstained_views: BTreeMap<NodeIndex, u64>,
 }
 
 impl TimeoutCollector {
     pub fn get_tally(&self) -> &Tally<TimeoutSignature> {
         &self.tally
-    }
-
-    pub fn record_abstention(&mut self, verifier: NodeIndex, view: u64) {
-        self.abstained_views.insert(verifier, view);
-    }
-
-    /// Whether `verifier` has neither timed out of the current `view` nor abstains in it.
-    pub fn can_vote(&self, verifier: NodeIndex, view: u64) -> bool {
-        !self.tally.has_signature(verifier) && self.abstained_views.get(&verifier) != Some(&view)
     }
 
     pub fn reset_view(&mut self) {

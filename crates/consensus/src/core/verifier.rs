@@ -35,7 +35,6 @@ pub(super) struct VerifierState {
     sent_votes: BTreeMap<Vote, Signature>,
     sent_timeout: Option<Box<Timeout>>,
     has_blocking_timeouts: bool,
-    has_abstained: bool,
     /// The view whose sequencer awaits a report. The request can overtake the certificate that opens the view.
     requested_report_view: Option<u64>,
     /// The sequence and the start of one sync that is running.
@@ -56,7 +55,6 @@ impl VerifierState {
             sent_votes: BTreeMap::new(),
             sent_timeout: None,
             has_blocking_timeouts: false,
-            has_abstained: false,
             requested_report_view: None,
             timed_sync: None,
             last_sync_duration_us: 0,
@@ -80,7 +78,6 @@ impl VerifierState {
         self.sent_votes.clear();
         self.sent_timeout = None;
         self.has_blocking_timeouts = false;
-        self.has_abstained = false;
     }
 
     pub fn record_sync(&mut self, sequence: u64, now_us: u64) {
@@ -366,17 +363,6 @@ impl VerifierState {
         }
     }
 
-    /// Without it, each view that a recovered verifier skips would last until the others' progress timeout.
-    fn send_abstention(&mut self, context: &mut Context, protocol: &ProtocolState) {
-        if protocol.rules.get_record().is_amnesiac
-            && protocol.view.failed_view_count > 0
-            && !std::mem::replace(&mut self.has_abstained, true)
-        {
-            let to = Recipients::Node(protocol.get_view_sequencer(context));
-            context.outbox.send(to, Message::Abstention { view: protocol.rules.get_view() });
-        }
-    }
-
     fn send_requested_report(&mut self, context: &mut Context, protocol: &ProtocolState) {
         // In an earlier view the verifier could still attest a block that the report would lack.
         if let Some(view) = self.requested_report_view.take_if(|view| *view <= protocol.rules.get_view()) {
@@ -467,9 +453,6 @@ impl Core {
     pub(super) fn advance_verifier(&mut self) {
         self.protocol.rules.end_amnesia(&LocalChain::new(&self.protocol.tree, &self.protocol.rules));
         self.verifier.send_requested_report(&mut self.context, &self.protocol);
-        if !self.history_gate.is_open() {
-            self.verifier.send_abstention(&mut self.context, &self.protocol);
-        }
         let mut batch = SignedBatch::default();
         // During replay no proposal is executed yet, and checking each one would walk the whole backlog.
         if self.protocol.state_sync.is_none()

@@ -88,6 +88,9 @@ impl Driver {
         peer: Option<NodeIndex>,
         proofs: &[Arc<EpochProof>],
     ) -> Result<bool, H::Error> {
+        if self.core.is_stopped() {
+            return Ok(false);
+        }
         let mut epochs = self.membership.epochs.clone();
         // Retired keys can sign another boundary at any time, so stopping here would let them stop the log.
         if let Err(error @ VerifyError::ConflictingBoundaries { .. }) =
@@ -95,18 +98,14 @@ impl Driver {
         {
             tracing::error!(%error, "ignoring a peer's epoch proof; a quorum of that epoch's keys is compromised");
         }
-        // Any copy of a replaced log's proof stays valid, so its validity does not show which log is the current one.
+        // Retired keys have forged the proof or this node's blocks, or a recovery by release 0.3.0 has replaced one of them.
         let (epoch, head) = (self.membership.committee.epoch, self.replica.chain.get_head());
         if epochs.get_proof(epoch).is_some_and(|proof| proof.contradicts_header(&head))
             && !self.exchange.record_conflict(&self.membership.committee, peer)
         {
             let now_us = host.read_clocks().monotonic_us;
             if self.exchange.poll_conflict_request(now_us) {
-                tracing::error!(
-                    epoch,
-                    peer,
-                    "ignoring a peer's epoch proof that contradicts the final log; a restore has replaced one of the two"
-                );
+                tracing::error!(epoch, peer, "ignoring a peer's epoch proof that contradicts the final log");
                 let request = Message::EpochProofsRequest { from_epoch: epoch };
                 self.peers.send_message(host, now_us, Recipients::Verifiers, request);
             }

@@ -36,8 +36,7 @@ impl<'a> Connection<'a> {
         let remote_key = get_remote_key(stream.get_ref().1);
         let (read_half, write_half) = tokio::io::split(stream);
         let is_sending = Arc::new(AtomicBool::new(true));
-        let first_frame = mesh.handler.create_first_frame(lane).map(Frame::from_payload);
-        let writer = run_writer(write_half, first_frame, queue, mesh.get_counters(lane), is_sending.clone());
+        let writer = run_writer(write_half, queue, mesh.get_counters(lane), is_sending.clone());
         let transfer = Box::pin(async move {
             tokio::select! {
                 error = run_reader(read_half, mesh, peer, remote_key, lane) => error,
@@ -63,7 +62,6 @@ impl Future for Connection<'_> {
 
 async fn run_writer(
     mut write_half: WriteHalf<SecureStream>,
-    mut first_frame: Option<Frame>,
     queue: &FrameQueue,
     counters: &LaneCounters,
     is_sending: Arc<AtomicBool>,
@@ -72,10 +70,7 @@ async fn run_writer(
         let poll_batch = |context: &mut Context| {
             if is_sending.load(Relaxed) { queue.poll_batch(context) } else { Poll::Pending }
         };
-        let batch = match first_frame.take() {
-            Some(frame) => vec![frame],
-            None => poll_fn(poll_batch).await,
-        };
+        let batch = poll_fn(poll_batch).await;
         if let Err(error) = write_frames(&mut write_half, &batch).await {
             return error.into();
         }

@@ -88,11 +88,6 @@ pub trait PeerHandler: Send + Sync + 'static {
         None
     }
 
-    /// Returns the frame that each new connection of `lane` carries before the queued ones.
-    fn create_first_frame(&self, _lane: Lane) -> Option<Bytes> {
-        None
-    }
-
     /// `from` is authenticated. A disseminated payload arrives from its origin, on Control or Bulk.
     fn handle_frame(&self, from: NodeIndex, lane: Lane, frame: Bytes);
 

@@ -154,10 +154,8 @@ impl NodeRuntime {
             world.record_coverage("start without loading the state");
         }
         let (nonce, now) = (world.rng.random(), machine.read_clocks(world));
-        self.driver = Some(
-            Driver::new(self.replica.clone(), &startup.settings, startup.recovered, nonce, now)
-                .omit_head_announcements(),
-        );
+        self.driver =
+            Some(Driver::new(self.replica.clone(), &startup.settings, startup.recovered, nonce, now));
         self.workers.catch_up_timer.schedule_at(machine, world, 0, Task::CatchUp);
         self.run_timers(machine, world)?;
         startup.queued_events.into_iter().try_for_each(|event| self.handle_event(machine, world, event))
