@@ -57,7 +57,7 @@ fn write_disk() -> Result<MemoryFileSystem> {
     store.writer.sync()?;
     let height = ledger.get_final_height();
     let manifest = ledger.read_manifest(height).expect("it is retained");
-    let mut snapshot = store.snapshots.begin(*ledger.get_tip(), manifest.clone())?;
+    let mut snapshot = store.snapshots.begin(ledger.get_tip(), manifest.clone())?;
     for index in manifest.list_chunk_indexes() {
         snapshot.add_chunk(&ledger.read_chunk(height, index).expect("it is retained"))?;
     }

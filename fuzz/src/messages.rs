@@ -61,7 +61,7 @@ pub const CONSENSUS: Target = Target {
 pub const STATE_SYNC: Target = Target {
     name: "state_sync",
     create_seeds: || {
-        let (header, height) = (*LOG.1.get_tip(), LOG.1.get_final_height());
+        let (header, height) = (LOG.1.get_tip(), LOG.1.get_final_height());
         let head = SyncReply::Head { header: header.into(), certificate: CLUSTER.certify_header(&header) };
         let manifest = SyncReply::Manifest(LOG.1.read_manifest(height).expect("the state is retained"));
         [head, manifest]
@@ -72,7 +72,7 @@ pub const STATE_SYNC: Target = Target {
         let Ok(message) = SyncMessage::decode(input) else { return false };
         assert_eq!(encode_value(&message), input);
         if let SyncMessage::Reply(_, SyncReply::Manifest(manifest)) = message
-            && manifest.matches_header(LOG.1.get_tip())
+            && manifest.matches_header(&LOG.1.get_tip())
         {
             assert_eq!(Ok(manifest), LOG.1.read_manifest(LOG.1.get_final_height()));
         }
@@ -154,7 +154,7 @@ fn verify_answer(answer: &Answer) {
     let _ = match answer {
         Answer::Account { proof: Some(proof), .. } => proof.check_inclusion().map(drop),
         Answer::Accounts { proof: Some(proof), .. } => {
-            proof.clone().check_inclusion(LOG.1.get_tip()).map(drop)
+            proof.clone().check_inclusion(&LOG.1.get_tip()).map(drop)
         }
         Answer::Finality(proof) => proof.verify(genesis.get_first_committee()),
         Answer::Lookup(lookup) => (lookup.receipts.iter().try_for_each(BlockReceipt::check_inclusion))
@@ -224,7 +224,7 @@ fn create_consensus_messages() -> Vec<Message> {
         Message::RotationRequest { view: 1, is_leader_slow: true },
         Message::Idle { view: 1, height: 1 },
         Message::ProbeReply { sent_us: 0 },
-        Message::Certificate(CLUSTER.certify_header(LOG.1.get_tip())),
+        Message::Certificate(CLUSTER.certify_header(&LOG.1.get_tip())),
         Message::FinalBlocks { blocks: vec![block.clone()], proof: prove_finality(0).into() },
         Message::BlocksUnavailable { from_height: 1, final_height: 4 },
         Message::FinalBlocksRequest { from_height: 1, max_blocks: 2 },

@@ -163,7 +163,7 @@ pub const ACCOUNT_MULTIPROOF: Target = Target {
     },
     check_input: |input| {
         let Some(proof) = decode_canonical::<AccountMultiproof>(input) else { return false };
-        let Ok(proven) = proof.check_inclusion(LOG.1.get_tip()) else { return false };
+        let Ok(proven) = proof.check_inclusion(&LOG.1.get_tip()) else { return false };
         for account in proven.iter_accounts() {
             let expected = prove_balance(account.id).expect("a proven account exists").account;
             assert_eq!(account, expected.get_account());

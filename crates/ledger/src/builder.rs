@@ -4,17 +4,18 @@ use std::sync::Arc;
 
 use attestlog_types::chunk::ChunkId;
 use attestlog_types::manifest_builder::ManifestBuilder;
-use attestlog_types::state::{CHUNK_ACCOUNTS, StateChunk, StateManifest};
+use attestlog_types::state::{CHUNK_ACCOUNTS, CHUNK_LEVELS, StateChunk, StateManifest};
 use attestlog_types::tables::{AccountState, LINKS_PER_CELL, Links, TableId, Terms};
 use attestlog_types::{Account, Genesis, Header, Signer, VerifyError};
 
 use crate::history::{History, Version};
 use crate::id_window::IdWindow;
 use crate::keyed_hash::KeyedHasher;
-use crate::keys::{KeyQueueBuilder, PreparedRun, reserve_filter};
+use crate::keys::{KeyHasher, KeyQueueBuilder, PreparedRun, reserve_filter};
 use crate::registry::Registry;
 use crate::state::State;
 use crate::table::{Table, Tables};
+use crate::tree::{StateTree, Trees};
 use crate::{Ledger, LedgerConfig, MAX_ACCOUNTS, StateError};
 
 /// Returns the manifest of a new state.
@@ -83,6 +84,7 @@ pub struct StateBuilder {
     config: LedgerConfig,
     manifest: StateManifest,
     tables: Tables,
+    trees: Trees,
     /// By table and chunk, whether its cells and subtree match `manifest`.
     is_present: [Vec<bool>; TableId::COUNT],
     keys: KeyQueueBuilder,
@@ -90,7 +92,8 @@ pub struct StateBuilder {
 
 /// Fails if the process cannot reserve the address space of a ledger.
 pub fn check_address_space() -> Result<(), StateError> {
-    let _reservations = TableId::ALL.into_iter().map(Table::new).collect::<Result<Vec<_>, _>>()?;
+    let reserve_table = |id| Ok((Table::new(id)?, StateTree::new(id.get_max_cell_count())?));
+    let _reservations = TableId::ALL.into_iter().map(reserve_table).collect::<std::io::Result<Vec<_>>>()?;
     reserve_filter()?;
     Ok(())
 }
@@ -103,7 +106,7 @@ impl StateBuilder {
         manifest: StateManifest,
     ) -> Result<Self, StateError> {
         let keys = KeyQueueBuilder::new(&config);
-        let mut builder = Self::from_tables(genesis, config, Tables::new()?, keys);
+        let mut builder = Self::from_tables(genesis, config, (Tables::new()?, Trees::default()), keys);
         builder.retarget(manifest)?;
         Ok(builder)
     }
@@ -112,16 +115,16 @@ impl StateBuilder {
     fn from_tables(
         genesis: Arc<Genesis>,
         config: LedgerConfig,
-        mut tables: Tables,
+        (tables, mut trees): (Tables, Trees),
         keys: KeyQueueBuilder,
     ) -> Self {
         let mut manifest = StateManifest::default();
-        for (id, table) in tables.iter_mut() {
-            table.tree.rebuild(&table.cells, &config);
-            manifest.set_table(id, table.cells.len() as u64, table.get_chunk_roots().to_vec());
+        trees.rebuild(&tables, &config);
+        for (id, table) in tables.iter() {
+            manifest.set_table(id, table.cells.len() as u64, trees.get_level(id, CHUNK_LEVELS).to_vec());
         }
         let is_present = TableId::ALL.map(|id| vec![true; manifest.get_table(id).1.len()]);
-        Self { genesis, config, manifest, tables, is_present, keys }
+        Self { genesis, config, manifest, tables, trees, is_present, keys }
     }
 
     /// Switches to another manifest, keeping the chunks that it shares with the current one.
@@ -136,9 +139,8 @@ impl StateBuilder {
             };
             *is_present = (0..chunk_roots.len()).map(is_reusable).collect();
             if cell_count > 0 || self.tables.get_table(id).is_some() {
-                let table = self.tables.open_table(id);
-                table.resize(cell_count as usize, self.config.get_pool());
-                table.tree.resize(cell_count as usize, self.config.get_pool());
+                self.tables.open_table(id).resize(cell_count as usize, self.config.get_pool());
+                self.trees.open_tree(id).resize(cell_count as usize, self.config.get_pool());
             }
         }
         self.keys.retarget(&manifest.tables);
@@ -181,7 +183,8 @@ impl StateBuilder {
             Some(((root, _), ChunkId::Table(id, number))) => {
                 let table = self.tables.open_table(id);
                 table.cells[number * CHUNK_ACCOUNTS..][..cells.len()].copy_from_slice(cells);
-                let is_valid = table.tree.rebuild_chunk(&table.cells, number, &self.config) == root;
+                let is_valid =
+                    self.trees.open_tree(id).rebuild_chunk(&table.cells, number, &self.config) == root;
                 self.is_present[id as usize][number] = is_valid;
                 is_valid
             }
@@ -198,7 +201,7 @@ impl StateBuilder {
         if let missing_chunks @ [first_index, ..] = &self.get_missing_chunks()[..] {
             return Err(StateError::MissingChunks { count: missing_chunks.len(), first_index: *first_index });
         }
-        let Self { genesis, config, manifest, mut tables, keys, .. } = self;
+        let Self { genesis, config, manifest, tables, mut trees, keys, .. } = self;
         let expected = genesis.get_cluster_id();
         if header.cluster_id != expected {
             return Err(VerifyError::WrongCluster { expected, actual: header.cluster_id }.into());
@@ -214,21 +217,27 @@ impl StateBuilder {
         if !manifest.tables.ancestry.matches_header(&header) {
             return Err(VerifyError::BrokenChain { height: header.height, field: "ancestry" }.into());
         }
-        tables.iter_mut().for_each(|(_, table)| table.tree.rebuild_upper_levels(&table.cells, &config));
-        let mut state = State::new(tables, keys.finish(), manifest.tables.keys, &config)?;
+        tables.iter().for_each(|(id, table)| trees.open_tree(id).rebuild_upper_levels(&table.cells, &config));
+        let state = State::new(tables, keys.finish(), manifest.tables.keys, &config)?;
+        let mut key_hasher = KeyHasher::new(&state.keys, &config);
         let version = Version {
             header,
             hash: header.compute_hash(),
             account_count: manifest.account_count as usize,
             roots: manifest.compute_table_roots(),
-            keys: state.keys.commit_keys(state.key_range).0,
+            keys: key_hasher.commit_keys(&[], state.key_range).0,
             registry: Registry::from_manifest(&manifest, &genesis)?,
         };
         Ok(Ledger {
-            state,
-            ids: IdWindow::new(KeyedHasher::new(config.hash_seed)),
-            history: History::new(version),
-            scratch: Default::default(),
+            prepared_tip: Default::default(),
+            ids: IdWindow::new(KeyedHasher::new(config.hash_seed)).into(),
+            account_index: state.account_index.clone(),
+            key_runs: state.keys.get_full_runs().clone(),
+            state: state.into(),
+            key_hasher: key_hasher.into(),
+            trees: trees.into(),
+            history: History::new(version).into(),
+            branch: Default::default(),
             is_tree_stale: false,
             genesis,
             config,
@@ -259,7 +268,8 @@ impl Ledger {
             return Err(create_count_error());
         }
         let keys = KeyQueueBuilder::new(&config);
-        let mut builder = StateBuilder::from_tables(genesis.clone(), config, tables, keys);
+        let mut builder =
+            StateBuilder::from_tables(genesis.clone(), config, (tables, Trees::default()), keys);
         builder.manifest.signers = genesis.signers.clone();
         builder.finish(*genesis.get_header())
     }
@@ -268,10 +278,12 @@ impl Ledger {
     ///
     /// Every record is hashed again, so the builder's missing chunks are those whose records really differ from
     /// `manifest`, whether they are outdated or damaged.
-    pub fn into_state_builder(self, manifest: StateManifest) -> Result<StateBuilder, StateError> {
+    pub fn into_state_builder(mut self, manifest: StateManifest) -> Result<StateBuilder, StateError> {
         check_manifest(&manifest)?;
-        let keys = KeyQueueBuilder::from_queue(self.state.keys, &manifest.tables, &self.config);
-        let mut builder = StateBuilder::from_tables(self.genesis, self.config, self.state.tables, keys);
+        self.discard_unsealed_blocks();
+        let (state, trees) = (self.state.into_inner(), self.trees.into_inner());
+        let keys = KeyQueueBuilder::from_queue(state.keys, &manifest.tables, &self.config);
+        let mut builder = StateBuilder::from_tables(self.genesis, self.config, (state.tables, trees), keys);
         builder.retarget(manifest)?;
         Ok(builder)
     }

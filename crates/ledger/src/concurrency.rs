@@ -37,15 +37,18 @@ pub fn map_in_pool<T: Send, U: Send>(
     }
 }
 
-/// Runs every task, on this thread and on all but one thread of `pool`.
+pub(crate) type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
+
+/// Starts the `tasks` in order, on this thread and on all but one thread of `pool`.
 ///
 /// Unlike `ThreadPool::install`, this thread does not sleep, so work goes on while the others wait for a core.
-pub(crate) fn share_tasks<T: Send>(pool: &ThreadPool, tasks: Vec<T>, run_task: impl Fn(T) + Sync) {
+pub(crate) fn run_tasks(pool: Option<&ThreadPool>, tasks: Vec<Task>) {
+    let Some(pool) = pool else { return tasks.into_iter().for_each(|task| task()) };
     let thread_count = pool.current_num_threads().min(tasks.len());
     let tasks = Mutex::new(tasks.into_iter());
-    let run_tasks = || std::iter::from_fn(|| tasks.lock().next()).for_each(&run_task);
+    let run_remaining_tasks = || std::iter::from_fn(|| tasks.lock().next()).for_each(|task| task());
     pool.in_place_scope(|scope| {
-        (1..thread_count).for_each(|_| scope.spawn(|_| run_tasks()));
-        run_tasks();
+        (1..thread_count).for_each(|_| scope.spawn(|_| run_remaining_tasks()));
+        run_remaining_tasks();
     });
 }

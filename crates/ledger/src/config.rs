@@ -19,14 +19,14 @@ pub enum ExecutionPath {
 /// The stages of executing a block, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Checks the header and rolls back to the parent. When building, also concatenates the envelopes.
+    /// Checks the header and the ids, and looks up the accounts.
     Prepare,
-    /// Checks the ids, looks up the accounts and applies the rules.
+    /// Applies the rules.
     Apply,
-    /// Sorts the write set, fills the undo log and computes `delta_hash`.
+    /// Sorts the write set and copies its leaves. It runs with `Apply`.
     WriteSet,
-    /// Updates the Merkle tree.
-    Tree,
+    /// Hashes the write set, the trees and, for a new block, its contents.
+    Seal,
 }
 
 /// Called when a stage ends, so that the caller can time it with its own clock.

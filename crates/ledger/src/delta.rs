@@ -3,7 +3,6 @@
 use attestlog_types::manifest::TableRoots;
 use attestlog_types::tables::Cell;
 use attestlog_types::{Domain, Hash};
-use zerocopy::IntoBytes;
 
 use crate::history::Version;
 use crate::{ExecutionPath, SignerTable};
@@ -12,28 +11,32 @@ const CHANGE_BYTES: usize = size_of::<u32>() + size_of::<Cell>();
 /// A multiple of 16 BLAKE3 chunks, so that every update fills all vector lanes.
 const TUNED_BUFFER_BYTES: usize = 4096 * CHANGE_BYTES;
 
-pub(crate) struct DeltaHasher<'a> {
+pub(crate) struct DeltaHasher {
     hasher: blake3::Hasher,
-    buffer: &'a mut Vec<u8>,
+    buffer: Vec<u8>,
     flush_length: usize,
     account_change_count: u32,
 }
 
-impl<'a> DeltaHasher<'a> {
-    pub fn new(buffer: &'a mut Vec<u8>, path: ExecutionPath) -> Self {
-        buffer.clear();
+impl DeltaHasher {
+    pub fn new(path: ExecutionPath) -> Self {
         let flush_length = if path == ExecutionPath::Tuned { TUNED_BUFFER_BYTES } else { CHANGE_BYTES };
-        Self { hasher: Domain::DELTA.create_hasher(), buffer, flush_length, account_change_count: 0 }
+        Self {
+            hasher: Domain::DELTA.create_hasher(),
+            buffer: Vec::new(),
+            flush_length,
+            account_change_count: 0,
+        }
     }
 
     /// Adds a changed record. Slots must be added in ascending order.
     #[inline(always)]
-    pub fn add_account(&mut self, slot: u32, account: &Cell) {
+    pub fn add_account(&mut self, slot: u32, account: &[u8]) {
         self.buffer.extend_from_slice(&slot.to_le_bytes());
-        self.buffer.extend_from_slice(account.as_bytes());
+        self.buffer.extend_from_slice(account);
         self.account_change_count += 1;
         if self.buffer.len() >= self.flush_length {
-            self.hasher.update(self.buffer);
+            self.hasher.update(&self.buffer);
             self.buffer.clear();
         }
     }
@@ -57,6 +60,6 @@ impl<'a> DeltaHasher<'a> {
         if *roots != parent.roots {
             self.buffer.extend_from_slice(&roots.compute_hash().0);
         }
-        Hash(self.hasher.update(self.buffer).finalize().into())
+        Hash(self.hasher.update(&self.buffer).finalize().into())
     }
 }

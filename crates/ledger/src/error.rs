@@ -9,6 +9,8 @@ use crate::MAX_ACCOUNTS;
 pub enum ExecutionError {
     #[error("block {hash} is not on this ledger's chain at or above its final height {final_height}")]
     UnknownParent { hash: Hash, final_height: u64 },
+    #[error("the block at height {height} follows a block that failed or was rolled back")]
+    Discarded { height: u64 },
     #[error(transparent)]
     InvalidHeader(#[from] VerifyError),
     #[error(transparent)]

@@ -48,25 +48,25 @@ impl Ledger {
 
     /// Edits the record of account `id` without updating the tree, as a memory error would. Returns whether it exists.
     pub fn corrupt_account(&mut self, id: u64, corrupt: impl FnOnce(&mut Account)) -> bool {
-        let slot = self.state.find_slot(id);
+        let slot = self.state.get_mut().find_slot(id);
         slot.map(|slot| {
-            corrupt(zerocopy::transmute_mut!(&mut self.state.tables.accounts.cells[slot as usize]))
+            corrupt(zerocopy::transmute_mut!(&mut self.state.get_mut().tables.accounts.cells[slot as usize]))
         })
         .is_some()
     }
 
     /// Like `corrupt_account`, for the account's cell in the index.
     pub fn corrupt_account_index(&mut self, id: u64, corrupt: impl FnOnce(&mut u64)) -> bool {
-        self.state.account_index.corrupt_entry(id, corrupt)
+        self.account_index.write().corrupt_entry(id, corrupt)
     }
 
     /// Like `corrupt_account_index`, for an open hold.
     pub fn corrupt_hold_index(&mut self, id: TransferId, corrupt: impl FnOnce(&mut u64)) -> bool {
-        self.state.side_index.corrupt_hold_entry(id.as_bytes(), corrupt)
+        self.state.get_mut().side_index.corrupt_hold_entry(id.as_bytes(), corrupt)
     }
 
     /// Like `corrupt_account`, for the cell `index` of any table.
     pub fn corrupt_cell(&mut self, table: TableId, index: usize, corrupt: impl FnOnce(&mut Cell)) -> bool {
-        self.state.tables.open_table(table).cells.get_mut(index).map(corrupt).is_some()
+        self.state.get_mut().tables.open_table(table).cells.get_mut(index).map(corrupt).is_some()
     }
 }

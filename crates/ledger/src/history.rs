@@ -6,19 +6,20 @@ use std::sync::{Arc, Weak};
 use attestlog_types::manifest::TableRoots;
 use attestlog_types::state::{CHUNK_ACCOUNTS, StateManifest};
 use attestlog_types::tables::{Cell, TableId};
-use attestlog_types::{Hash, Header};
-use parking_lot::RwLock;
+use attestlog_types::{Block, Hash, Header};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 
+use crate::ExecutionError;
 use crate::keys::KeyVersion;
 use crate::registry::Registry;
-use crate::undo::{BlockUndo, OldValues};
+use crate::state::Extent;
+use crate::undo::{BlockUndo, IndexedValues, OldCells};
 
 /// Proofs and traces are available for retained heights down to at least this many below the final height.
 pub const PROVABLE_FINAL_HEIGHTS: u64 = 16;
 /// Small blocks follow each other quickly and their undo logs are small, so they stay provable for longer.
 const MAX_PROVABLE_FINAL_HEIGHTS: u64 = 256;
 const PROVABLE_ENTRY_COUNT: u64 = 65_536;
-const MAX_SPARE_UNDO_COUNT: usize = 8;
 
 /// Everything about the state at one height except its cells, keys and trees.
 #[derive(Clone)]
@@ -33,6 +34,21 @@ pub(crate) struct Version {
 }
 
 impl Version {
+    pub fn new(
+        block: &Block,
+        extent: &Extent,
+        roots: TableRoots,
+        keys: KeyVersion,
+        registry: Registry,
+    ) -> Self {
+        let account_count = extent.cell_counts[TableId::Accounts as usize];
+        Self { header: *block.get_header(), hash: block.get_hash(), account_count, roots, keys, registry }
+    }
+
+    pub fn get_extent(&self) -> Extent {
+        Extent { cell_counts: TableId::ALL.map(|id| self.get_cell_count(id)), keys: self.keys.range }
+    }
+
     pub fn get_cell_count(&self, table: TableId) -> usize {
         if table == TableId::Accounts {
             self.account_count
@@ -64,7 +80,7 @@ pub(crate) struct PinnedState {
 pub(crate) struct PinnedTable {
     pub chunk_roots: Vec<Hash>,
     /// By chunk, the cells at the pinned height that released blocks overwrote.
-    pub old_cells: Vec<OldValues<Cell>>,
+    pub old_cells: Vec<IndexedValues<Cell>>,
     /// One bit for each cell, set if it is in `old_cells`.
     saved_bits: Vec<u64>,
 }
@@ -73,20 +89,19 @@ impl PinnedTable {
     fn new((cell_count, chunk_roots): (u64, &[Hash])) -> Self {
         Self {
             chunk_roots: chunk_roots.to_vec(),
-            old_cells: vec![OldValues::default(); chunk_roots.len()],
+            old_cells: vec![IndexedValues::default(); chunk_roots.len()],
             saved_bits: vec![0; cell_count.div_ceil(64) as usize],
         }
     }
 
     fn get_allocated_bytes(&self) -> usize {
         size_of_val(&self.saved_bits[..])
-            + self.old_cells.iter().map(OldValues::get_allocated_bytes).sum::<usize>()
+            + self.old_cells.iter().map(IndexedValues::get_allocated_bytes).sum::<usize>()
     }
 }
 
 impl PinnedState {
-    /// `old_cells` is by `TableId`.
-    fn save_cells(&mut self, old_cells: [&OldValues<Cell>; TableId::COUNT]) {
+    fn save_cells(&mut self, old_cells: &OldCells) {
         for ((id, table), old_cells) in TableId::ALL.into_iter().zip(&mut self.tables).zip(old_cells) {
             let cell_count = self.version.get_cell_count(id);
             for (index, cell) in old_cells.iter().filter(|(index, _)| (*index as usize) < cell_count) {
@@ -112,8 +127,7 @@ pub(crate) struct History {
     final_height: u64,
     /// Undo logs that lead below this height have no tree levels below the chunk roots.
     min_provable_height: u64,
-    spare_undos: Vec<BlockUndo>,
-    pub pins: RwLock<Vec<PinnedState>>,
+    pins: RwLock<Vec<PinnedState>>,
 }
 
 impl History {
@@ -123,7 +137,6 @@ impl History {
             min_provable_height: version.header.height,
             versions: VecDeque::from([version]),
             undos: VecDeque::new(),
-            spare_undos: Vec::new(),
             pins: RwLock::default(),
         }
     }
@@ -149,12 +162,24 @@ impl History {
         self.versions.get(usize::try_from(height.checked_sub(self.get_oldest().header.height)?).ok()?)
     }
 
+    /// Returns the version of a retained or pinned height.
+    pub fn find_version(&self, height: u64) -> Option<Version> {
+        self.get_version(height).cloned().or_else(|| self.find_pin(height).map(|pin| pin.version.clone()))
+    }
+
+    pub fn find_pin(&self, height: u64) -> Option<MappedRwLockReadGuard<'_, PinnedState>> {
+        let pins = self.pins.read();
+        RwLockReadGuard::try_map(pins, |pins| pins.iter().find(|pin| pin.version.header.height == height))
+            .ok()
+    }
+
     /// Finds the block `hash` at or above the final height.
-    pub fn find_open_version(&self, hash: &Hash) -> Option<&Version> {
+    pub fn find_open_version(&self, hash: &Hash) -> Result<&Version, ExecutionError> {
         let versions = self.versions.iter().rev();
         versions
             .take_while(|version| version.header.height >= self.final_height)
             .find(|version| version.hash == *hash)
+            .ok_or(ExecutionError::UnknownParent { hash: *hash, final_height: self.final_height })
     }
 
     /// Returns the undo logs that take the tip towards `height`, newest first.
@@ -162,23 +187,7 @@ impl History {
         self.undos.iter().rev().take((self.get_tip().header.height - height) as usize)
     }
 
-    /// Returns an undo log with unspecified contents, whose buffers have been used before if possible.
-    pub fn allocate_undo(&mut self) -> BlockUndo {
-        self.spare_undos.pop().unwrap_or_default()
-    }
-
-    pub fn recycle_undo(&mut self, undo: BlockUndo) {
-        if self.spare_undos.len() < MAX_SPARE_UNDO_COUNT {
-            self.spare_undos.push(undo);
-        }
-    }
-
-    pub fn push_version(&mut self, version: Version, mut undo: BlockUndo) {
-        // Otherwise every retained undo log would in time grow to the size of the largest block.
-        if undo.is_oversized() {
-            let exact_copy = undo.clone();
-            self.recycle_undo(std::mem::replace(&mut undo, exact_copy));
-        }
+    pub fn push_version(&mut self, version: Version, undo: BlockUndo) {
         self.versions.push_back(version);
         self.undos.push_back(undo);
     }
@@ -192,7 +201,7 @@ impl History {
     }
 
     /// Replaces the only version, the final tip, with its final child, which overwrote `old_cells`.
-    pub fn replace_tip(&mut self, version: Version, old_cells: [&OldValues<Cell>; TableId::COUNT]) {
+    pub fn replace_tip(&mut self, version: Version, old_cells: &OldCells) {
         assert!(self.undos.is_empty(), "{} undo logs would lose their base", self.undos.len());
         self.pins.get_mut().iter_mut().for_each(|pin| pin.save_cells(old_cells));
         (self.final_height, self.min_provable_height) = (version.header.height, version.header.height);
@@ -203,9 +212,7 @@ impl History {
         self.final_height = self.final_height.max(height);
         while self.is_compactable(self.min_provable_height) {
             let index = (self.min_provable_height - self.get_oldest().header.height) as usize;
-            let compact_undo = self.undos[index].create_compact_copy();
-            let undo = std::mem::replace(&mut self.undos[index], compact_undo);
-            self.recycle_undo(undo);
+            self.undos[index].remove_lower_levels();
             self.min_provable_height += 1;
         }
     }
@@ -228,11 +235,10 @@ impl History {
             for pin in
                 self.pins.get_mut().iter_mut().filter(|pin| pin.version.header.height <= released_height)
             {
-                pin.save_cells(undo.list_old_cells());
+                pin.save_cells(&undo.cells);
             }
             if self.is_provable(released_height) {
                 self.min_provable_height = released_height + 1;
-                self.recycle_undo(undo);
             }
         }
     }

@@ -2,34 +2,39 @@
 
 use std::sync::Arc;
 
-use attestlog_types::manifest::TableRoots;
-use attestlog_types::{
-    Block, BlockBody, BlockContents, Envelope, FORMAT_2, Genesis, Hash, Header, HeaderOptions, IndexedEffect,
-    MAX_BLOCK_ENTRIES, ResultCode, TransferId, VerifyError,
-};
+use attestlog_types::{Block, Envelope, Genesis, Hash, Header, TransferId};
+use parking_lot::{Mutex, RwLock};
 
-use crate::executor::{AppliedBody, Commitment, Scratch};
-use crate::history::{History, Version};
+use crate::account_index::AccountIndex;
+use crate::history::History;
 use crate::id_window::IdWindow;
-use crate::registry::Registry;
-use crate::rules::{list_expiries, list_expiring_slots};
+use crate::keys::{FullRuns, KeyHasher};
+use crate::stages::{Branch, PreparedTip, check_timestamp};
 use crate::state::State;
-use crate::store::StateStore;
-use crate::{AdmittedTimes, ExecutionError, ExecutionPath, LedgerConfig, SignerTable, run_concurrently};
-
-/// Hashing the contents of a smaller block takes less time than waking a thread.
-const MIN_CONCURRENT_ENTRY_COUNT: usize = 2048;
+use crate::tree::Trees;
+use crate::{AdmittedTimes, ExecutionError, ExecutionPath, LedgerConfig, SignerTable};
 
 /// The state after one chain of blocks. Blocks above the final height are speculative and can be rolled back.
 ///
-/// Blocks are applied in place. Their undo logs let readers see any retained height.
+/// Blocks are applied in place. Their undo logs let readers see any retained height. The tip is the last sealed block.
+/// The methods here that execute a block run the three stages of the module `stages` in series.
+///
+/// Lock order: `state`, `account_index`, `trees`, `history`, then any one of the others.
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) config: LedgerConfig,
-    pub(crate) state: State,
-    pub(crate) ids: IdWindow,
-    pub(crate) history: History,
-    pub(crate) scratch: Scratch,
+    pub(crate) branch: Branch,
+    /// `None` if no block has been prepared on `branch`.
+    pub(crate) prepared_tip: Mutex<Option<PreparedTip>>,
+    pub(crate) ids: RwLock<IdWindow>,
+    pub(crate) state: RwLock<State>,
+    /// Shared with `state`.
+    pub(crate) account_index: Arc<RwLock<AccountIndex>>,
+    /// Shared with `state` and `key_hasher`.
+    pub(crate) key_runs: Arc<RwLock<FullRuns>>,
+    pub(crate) key_hasher: Mutex<KeyHasher>,
+    pub(crate) trees: RwLock<Trees>,
+    pub(crate) history: RwLock<History>,
     /// Whether `replay_block` has changed records since the trees were last verified.
     pub(crate) is_tree_stale: bool,
 }
@@ -45,37 +50,15 @@ impl Ledger {
         envelopes: &[Envelope],
         path: ExecutionPath,
     ) -> Result<Block, ExecutionError> {
-        let parent = self.find_parent(parent_hash)?.header;
-        if timestamp_us <= parent.timestamp_us {
-            return Err(VerifyError::BrokenChain { height: parent.height + 1, field: "timestamp" }.into());
-        }
-        let body = BlockBody::from_envelopes(envelopes)?;
+        let parent = self.history.get_mut().find_open_version(&parent_hash)?.header;
+        check_timestamp(parent.height + 1, parent.timestamp_us, timestamp_us)?;
         self.verify_state_root()?;
         self.rollback_to(parent_hash)?;
-        let body = body.with_expiries(list_expiries(&self.state, self.history.get_tip(), timestamp_us))?;
-        let AppliedBody { registry, effects, skip_hash } =
-            self.apply_body(&body, FORMAT_2, timestamp_us, path)?;
-        let results = self.scratch.results.clone();
-        let pool = self.config.thread_pool.clone().filter(|_| results.len() >= MIN_CONCURRENT_ENTRY_COUNT);
-        let (Commitment { delta_hash, state_root, roots, keys, undo }, contents) = run_concurrently(
-            pool.as_deref(),
-            results.len(),
-            || self.commit_body(&registry, path),
-            || BlockContents::with_effects(body, results, effects),
-        );
-        let options = HeaderOptions {
-            next_epoch_hash: registry.get_epoch_state().compute_next_epoch_hash(parent.get_child_epoch()),
-            tables_hash: roots.compute_header_field(),
-            skip_hash,
-        };
-        let block = contents.into_block_with_options(&parent, timestamp_us, delta_hash, state_root, options);
-        self.history.push_version(self.create_version(&block, registry, keys, roots), undo);
-        Ok(block)
-    }
-
-    /// Returns how many entries of a child of the tip with `timestamp_us` are left for envelopes, after its expiries.
-    pub fn count_free_entries(&self, timestamp_us: u64) -> usize {
-        MAX_BLOCK_ENTRIES - list_expiring_slots(&self.state, self.history.get_tip(), timestamp_us).len()
+        let body = self.create_body(envelopes, timestamp_us)?;
+        let applied = self.apply_block(self.prepare_body(&body, timestamp_us, path)?, &body);
+        applied
+            .and_then(|applied| self.seal_body(applied, body))
+            .inspect_err(|_| self.discard_unsealed_blocks())
     }
 
     /// Rolls back to the parent of `block`, executes it and, if everything matches its header, makes it the tip.
@@ -83,83 +66,85 @@ impl Ledger {
     /// Signatures are checked separately, by `verify_block_signatures`.
     pub fn execute_block(&mut self, block: &Block, path: ExecutionPath) -> Result<(), ExecutionError> {
         self.verify_state_root()?;
-        let registry = self.apply_block(block, path)?;
-        let Commitment { delta_hash, state_root, roots, keys, undo } = self.commit_body(&registry, path);
-        let header = block.get_header();
-        let verdict = check_hash(header, "delta_hash", header.delta_hash, delta_hash)
-            .and_then(|()| check_roots(header, state_root, &roots));
-        if verdict.is_ok() {
-            self.history.push_version(self.create_version(block, registry, keys, roots), undo);
-        } else {
-            self.apply_undo(undo);
-            self.ids.truncate(header.first_position);
-        }
-        verdict
+        self.rollback_to_parent(block.get_header())?;
+        let applied = self.apply_block(self.prepare_block(block, path)?, block.get_body());
+        applied
+            .and_then(|applied| self.seal_block(applied, block))
+            .inspect_err(|_| self.discard_unsealed_blocks())
     }
 
     /// Applies and finalizes a final block, checking only its header fields and results. Releases all history.
     ///
     /// The trees are not updated, so reads fail until `verify_state_root` succeeds.
     pub fn replay_block(&mut self, block: &Block) -> Result<(), ExecutionError> {
-        let registry = self.apply_block(block, ExecutionPath::Tuned)?;
-        let parent_height = self.get_tip().height;
-        self.history.finalize(parent_height);
-        self.release_history(parent_height);
-        let (keys, roots) = self.commit_keys(&registry);
-        let version = self.create_version(block, registry, keys, roots);
-        self.history.replace_tip(version, self.state.take_writes().each_ref());
-        self.is_tree_stale = true;
-        Ok(())
+        self.rollback_to_parent(block.get_header())?;
+        let prepared = self.prepare_block(block, ExecutionPath::Tuned)?;
+        self.apply_body(prepared, block.get_body(), |state| (state.take_writes(), Default::default()))
+            .and_then(|applied| self.seal_replayed_block(applied, block))
+            .inspect_err(|_| self.discard_unsealed_blocks())
     }
 
-    /// After `replay_block`, rebuilds the trees from every record and compares their roots with the tip's header.
-    pub fn verify_state_root(&mut self) -> Result<(), ExecutionError> {
-        if self.is_tree_stale {
-            self.state
-                .tables
-                .iter_mut()
-                .for_each(|(_, table)| table.tree.rebuild(&table.cells, &self.config));
-            let registry = self.history.get_tip().registry.clone();
-            let (_, roots) = self.commit_keys(&registry);
-            check_roots(self.get_tip(), self.compute_state_root(&registry, &roots), &roots)?;
-            self.history.set_tip_roots(roots);
-            self.is_tree_stale = false;
-        }
-        Ok(())
-    }
-
-    /// Discards the blocks above `hash`, which must be at or above the final height.
+    /// Discards the blocks above `hash`, which must be sealed, and at or above the final height.
     pub fn rollback_to(&mut self, hash: Hash) -> Result<(), ExecutionError> {
-        let target = self.find_parent(hash)?.header;
-        if target.height < self.get_tip().height {
-            while target.height < self.get_tip().height {
-                let undo = self.history.pop_version();
-                self.apply_undo(undo);
-            }
-            self.ids.truncate(target.get_end_position());
+        let height = self.history.get_mut().find_open_version(&hash)?.header.height;
+        if !self.is_idle_at(hash) {
+            self.rollback_to_height(height);
         }
         Ok(())
+    }
+
+    /// Changes nothing unless `header` follows from its parent.
+    fn rollback_to_parent(&mut self, header: &Header) -> Result<(), ExecutionError> {
+        let parent = self.history.get_mut().find_open_version(&header.parent_hash)?;
+        header.check_parent(&parent.header, &parent.hash)?;
+        self.rollback_to(header.parent_hash)
+    }
+
+    /// Rolls back to the tip.
+    pub fn discard_unsealed_blocks(&mut self) {
+        if self.find_unsealed_tip().is_some() {
+            self.rollback_to_height(self.get_tip().height);
+        }
+    }
+
+    fn rollback_to_height(&mut self, height: u64) {
+        let (state, history) = (self.state.get_mut(), self.history.get_mut());
+        let (unsealed_blocks, tip_height) =
+            (std::mem::take(&mut state.unsealed_blocks), history.get_tip().header.height);
+        for block in unsealed_blocks.iter().rev().take_while(|block| block.height > tip_height) {
+            state.restore_cells(&block.old_cells, &block.parent_extent);
+        }
+        while height < history.get_tip().header.height {
+            let (mut undo, parent_extent) = (history.pop_version(), history.get_tip().get_extent());
+            state.restore_cells(&undo.cells, &parent_extent);
+            self.trees.get_mut().swap_nodes(&mut undo.nodes, &parent_extent);
+        }
+        self.ids.get_mut().truncate(history.get_tip().header.get_end_position());
+        *self.key_hasher.get_mut() = KeyHasher::new(&state.keys, &self.config);
+        (self.branch, *self.prepared_tip.get_mut()) = Default::default();
     }
 
     /// Makes the current chain up to `height` irreversible. A `height` below the final height has no effect.
     ///
     /// # Panics
     /// If `height` is above the tip.
-    pub fn finalize(&mut self, height: u64) {
+    pub fn finalize(&self, height: u64) {
         let tip_height = self.get_tip().height;
         assert!(height <= tip_height, "cannot finalize height {height} above the tip at height {tip_height}");
-        self.history.finalize(height);
+        self.history.write().finalize(height);
     }
 
     /// Frees the states below `below_height`, except the final one and pinned ones.
-    pub fn release_history(&mut self, below_height: u64) {
-        self.history.release_below(below_height);
-        self.state.keys.release_below(self.history.get_first_needed_key());
+    pub fn release_history(&self, below_height: u64) {
+        let mut history = self.history.write();
+        history.release_below(below_height);
+        self.key_runs.write().release_below(history.get_first_needed_key());
     }
 
     /// Frees ids whose own time is below `before_id_time_ms`, except those that a child of a retained block admits.
-    pub fn release_ids(&mut self, before_id_time_ms: u64) {
-        self.ids.release_before(before_id_time_ms.min(self.get_min_admitted_id_time_ms()));
+    pub fn release_ids(&self, before_id_time_ms: u64) {
+        let time_ms = before_id_time_ms.min(self.get_min_admitted_id_time_ms());
+        self.ids.write().release_before(time_ms);
     }
 
     /// Refills the id window from a final block, in any order. Blocks above the final height are ignored.
@@ -167,7 +152,7 @@ impl Ledger {
     /// Before executing on a state from `StateBuilder`, pass every block from `get_id_window_start_us` on.
     pub fn restore_ids(&mut self, block: &Block) {
         if block.get_height() <= self.get_final_height() {
-            self.ids.restore_ids(block);
+            self.ids.get_mut().restore_ids(block);
         }
     }
 
@@ -176,9 +161,9 @@ impl Ledger {
         self.get_min_admitted_id_time_ms().saturating_sub(self.genesis.id_window_before_ms.into()) * 1000
     }
 
-    /// Returns the position of the outcome of `id`, also in a speculative block, unless the id was released.
+    /// Returns the position of the outcome of `id`, also in a block that is only prepared, unless the id was released.
     pub fn find_id(&self, id: TransferId) -> Option<u64> {
-        self.ids.find_position(&id)
+        self.ids.read().find_position(&id)
     }
 
     /// Returns the times that a child of the tip with `timestamp_us` admits.
@@ -188,139 +173,66 @@ impl Ledger {
 
     /// Returns the version whose rules apply to a child of the tip.
     pub fn get_protocol_version(&self) -> u16 {
-        self.history.get_tip().registry.get_epoch_state().current.protocol_version
+        self.history.read().get_tip().registry.get_epoch_state().current.protocol_version
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
-    pub fn get_tip(&self) -> &Header {
-        &self.history.get_tip().header
+    pub fn get_tip(&self) -> Header {
+        self.history.read().get_tip().header
     }
 
     pub fn get_tip_hash(&self) -> Hash {
-        self.history.get_tip().hash
+        self.history.read().get_tip().hash
     }
 
     pub fn get_final_height(&self) -> u64 {
-        self.history.get_final_height()
+        self.history.read().get_final_height()
     }
 
     /// Returns the lowest height from which every state up to the tip is retained.
     pub fn get_oldest_height(&self) -> u64 {
-        self.history.get_oldest().header.height
+        self.history.read().get_oldest().header.height
     }
 
     /// Returns the number of accounts at the tip.
     pub fn get_account_count(&self) -> u64 {
-        self.state.get_account_count() as u64
+        self.history.read().get_tip().account_count as u64
     }
 
     /// Returns the signers at the tip.
     pub fn get_signers(&self) -> Arc<SignerTable> {
-        self.history.get_tip().registry.signers.clone()
+        self.history.read().get_tip().registry.signers.clone()
     }
 
     /// Returns the signers that a child of the block `parent_hash` is checked against.
     pub fn get_parent_signers(&self, parent_hash: Hash) -> Result<Arc<SignerTable>, ExecutionError> {
-        Ok(self.find_parent(parent_hash)?.registry.signers.clone())
+        Ok(self.history.read().find_open_version(&parent_hash)?.registry.signers.clone())
+    }
+
+    /// Returns whether a read would now wait for a block to be applied, or for its nodes to be swapped.
+    pub fn is_write_locked(&self) -> bool {
+        self.state.is_locked_exclusive() || self.trees.is_locked_exclusive()
     }
 
     /// Returns the memory that undo logs and pinned heights hold.
     pub fn get_retained_bytes(&self) -> usize {
-        self.history.get_allocated_bytes()
+        self.history.read().get_allocated_bytes()
     }
 
     /// Returns the memory that remembered ids hold.
     pub fn get_id_window_bytes(&self) -> usize {
-        self.ids.get_allocated_bytes()
+        self.ids.read().get_allocated_bytes()
     }
 
     /// Returns the memory that the filter of the idempotency keys holds.
     pub fn get_key_filter_bytes(&self) -> usize {
-        self.state.keys.get_filter_bytes()
+        self.state.read().keys.get_filter_bytes()
     }
 
     fn get_min_admitted_id_time_ms(&self) -> u64 {
-        *self.genesis.get_admitted_id_times(self.history.get_oldest().header.timestamp_us).start()
+        *self.genesis.get_admitted_id_times(self.history.read().get_oldest().header.timestamp_us).start()
     }
-
-    fn find_parent(&self, hash: Hash) -> Result<&Version, ExecutionError> {
-        let final_height = self.get_final_height();
-        self.history.find_open_version(&hash).ok_or(ExecutionError::UnknownParent { hash, final_height })
-    }
-
-    /// Checks the header of `block`, rolls back to its parent, applies its body and checks its entries.
-    fn apply_block(&mut self, block: &Block, path: ExecutionPath) -> Result<Registry, ExecutionError> {
-        let (header, body) = (block.get_header(), block.get_body());
-        let parent = self.find_parent(header.parent_hash)?;
-        header.check_parent(&parent.header, &parent.hash)?;
-        self.rollback_to(header.parent_hash)?;
-        let (height, expiries) =
-            (header.height, list_expiries(&self.state, self.history.get_tip(), header.timestamp_us));
-        if expiries != body.get_expiries() {
-            let (declared_count, computed_count) = (body.get_expiries().len(), expiries.len());
-            return Err(ExecutionError::ExpiryMismatch { height, declared_count, computed_count });
-        }
-        let AppliedBody { registry, effects, skip_hash } =
-            self.apply_body(body, header.version, header.timestamp_us, path)?;
-        check_entries(block, &self.scratch.results, &effects)
-            .and_then(|()| check_links(header, &registry, skip_hash))
-            .inspect_err(|_| self.revert_body())?;
-        Ok(registry)
-    }
-}
-
-fn check_entries(
-    block: &Block,
-    results: &[ResultCode],
-    effects: &[IndexedEffect],
-) -> Result<(), ExecutionError> {
-    let height = block.get_height();
-    if let Some(entry_index) = block.get_results().iter().zip(results).position(|(left, right)| left != right)
-    {
-        let (declared, computed) = (block.get_results()[entry_index], results[entry_index]);
-        return Err(ExecutionError::ResultMismatch { height, entry_index, declared, computed });
-    }
-    let equal_count =
-        block.get_effects().iter().zip(effects).take_while(|(left, right)| left == right).count();
-    let first_differences =
-        [block.get_effects(), effects].into_iter().filter_map(|effects| effects.get(equal_count));
-    let entry_index = first_differences.map(|(index, _)| *index).min();
-    entry_index.map_or(Ok(()), |entry_index| Err(ExecutionError::EffectMismatch { height, entry_index }))
-}
-
-/// The entries have been reproduced, so a mismatch is a malformed block and no divergence.
-fn check_links(header: &Header, registry: &Registry, skip_hash: Option<Hash>) -> Result<(), ExecutionError> {
-    let next_epoch_hash = registry.get_epoch_state().compute_next_epoch_hash(header.epoch);
-    let checks = [
-        ("next_epoch_hash", header.next_epoch_hash == next_epoch_hash),
-        ("skip_hash", header.skip_hash == skip_hash),
-    ];
-    match checks.into_iter().find(|(_, holds)| !holds) {
-        Some((field, _)) => Err(VerifyError::BrokenChain { height: header.height, field }.into()),
-        None => Ok(()),
-    }
-}
-
-fn check_roots(header: &Header, state_root: Hash, roots: &TableRoots) -> Result<(), ExecutionError> {
-    check_hash(header, "state_root", header.state_root, state_root)?;
-    // Execution agrees with the header's state, so the block is malformed, and this is no divergence.
-    if header.tables_hash != roots.compute_header_field() {
-        return Err(VerifyError::BrokenChain { height: header.height, field: "tables_hash" }.into());
-    }
-    Ok(())
-}
-
-fn check_hash(
-    header: &Header,
-    field: &'static str,
-    declared: Hash,
-    computed: Hash,
-) -> Result<(), ExecutionError> {
-    if declared == computed {
-        return Ok(());
-    }
-    Err(ExecutionError::HashMismatch { height: header.height, field, declared, computed })
 }

@@ -12,7 +12,6 @@ mod concurrency;
 mod config;
 mod delta;
 mod error;
-mod executor;
 #[cfg(feature = "fault-injection")]
 mod fault;
 mod history;
@@ -32,6 +31,7 @@ mod side_index;
 mod signatures;
 mod signer_table;
 mod sort;
+mod stages;
 mod state;
 mod store;
 mod table;
@@ -55,6 +55,7 @@ pub use ledger::Ledger;
 pub use rules::{preview_opening, preview_transfer};
 pub use signatures::{find_invalid_signatures, verify_block_signatures};
 pub use signer_table::{SignerTable, get_effective_permissions};
+pub use stages::{AppliedBlock, BlockTicket, PreparedBlock};
 pub use trace::ExecutionTrace;
 
 /// The number of account slots. Opening another account is rejected with `capacity_exceeded`.

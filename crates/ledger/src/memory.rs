@@ -59,12 +59,6 @@ impl<T: Element> MappedArray<T> {
         self.mapping[..(self.len * size_of::<T>()).next_multiple_of(N)].as_chunks().0
     }
 
-    /// Returns the elements, padded with zeros to a multiple of `group_length`. The caller must not write the padding.
-    pub fn as_padded_slice_mut(&mut self, group_length: usize) -> &mut [T] {
-        let bytes = &mut self.mapping[..self.len.next_multiple_of(group_length) * size_of::<T>()];
-        <[T]>::mut_from_bytes(bytes).expect("a mapping is page-aligned")
-    }
-
     /// Like `resize`, and takes the page faults of the new elements on all threads of `pool`.
     pub fn resize_and_prefault(&mut self, len: usize, pool: Option<&ThreadPool>) {
         let start = self.len.min(len);

@@ -47,7 +47,7 @@ impl<'a> Overlay<'a> {
             added_key_indexes: BTreeMap::new(),
         };
         for table in [TableId::Terms, TableId::Holds] {
-            for (index, cell) in view.iter_undos(table).flat_map(|undo| undo.cells.iter()) {
+            for (index, cell) in view.iter_old_cells(table).flat_map(|old_cells| old_cells.iter()) {
                 overlay.replace_cell(table, index, *cell);
             }
         }
@@ -79,7 +79,7 @@ impl<'a> Overlay<'a> {
 
     pub fn compute_keys_hash(&self) -> Hash {
         let range = KeyRange { end: self.key_range.end + self.added_keys.len() as u64, ..self.key_range };
-        self.view.ledger.state.keys.compute_overlay_hash(&range, &self.added_keys)
+        self.view.state.keys.compute_overlay_hash(&range, &self.added_keys)
     }
 
     fn is_overlaid(&self, table: TableId, index: u32) -> bool {
@@ -156,7 +156,6 @@ impl StateStore for Overlay<'_> {
     fn find_free_slot(&mut self, table: TableId) -> u32 {
         let mut tip_slots = self
             .view
-            .ledger
             .state
             .side_index
             .get_free_slots(table)
@@ -169,13 +168,11 @@ impl StateStore for Overlay<'_> {
     }
 
     fn find_hold_candidates(&self, id: &[u8; 16]) -> impl Iterator<Item = u32> {
-        self.side_index
-            .find_hold_candidates(id)
-            .chain(self.view.ledger.state.side_index.find_hold_candidates(id))
+        self.side_index.find_hold_candidates(id).chain(self.view.state.side_index.find_hold_candidates(id))
     }
 
     fn list_due_holds(&self, time_ms: u64, max_count: usize) -> Vec<u32> {
-        let tip_holds = self.view.ledger.state.side_index.iter_due_holds(time_ms);
+        let tip_holds = self.view.state.side_index.iter_due_holds(time_ms);
         let tip_holds =
             tip_holds.filter(|key| !self.is_overlaid(TableId::Holds, 2 * key.get_slot() + 1)).take(max_count);
         let mut holds: Vec<_> = tip_holds.chain(self.side_index.iter_due_holds(time_ms)).collect();
@@ -185,7 +182,7 @@ impl StateStore for Overlay<'_> {
 
     fn find_key(&self, fingerprint: &KeyFingerprint, time_ms: u64) -> Option<KeyRecord> {
         let added_key = self.added_key_indexes.get(fingerprint).map(|index| self.added_keys[*index]);
-        added_key.or_else(|| self.view.ledger.state.keys.find_key(fingerprint, &self.key_range, time_ms))
+        added_key.or_else(|| self.view.state.keys.find_key(fingerprint, &self.key_range, time_ms))
     }
 
     fn push_key(&mut self, key: KeyRecord) {
@@ -194,7 +191,7 @@ impl StateStore for Overlay<'_> {
     }
 
     fn take_due_keys(&mut self, time_ms: u64, max_count: usize) -> Vec<KeyRecord> {
-        let due_keys = self.view.ledger.state.keys.list_due_keys(&self.key_range, time_ms, max_count);
+        let due_keys = self.view.state.keys.list_due_keys(&self.key_range, time_ms, max_count);
         self.key_range.first += due_keys.len() as u64;
         due_keys
     }

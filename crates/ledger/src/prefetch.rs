@@ -3,9 +3,8 @@
 
 use attestlog_types::tables::{Hold, LINKS_PER_CELL, TableId};
 use attestlog_types::{Operation, OperationKind};
-use rayon::ThreadPool;
 
-use crate::concurrency::share_tasks;
+use crate::account_index::AccountIndex;
 use crate::memory::prefetch;
 use crate::rules::get_key_fingerprint;
 use crate::state::State;
@@ -13,41 +12,43 @@ use crate::store::{CellReader, NO_HINT, SlotHints, StateStore};
 
 /// Operations whose misses in the index overlap.
 const LOOKUP_BATCH_SIZE: usize = 64;
-const LOOKUP_TASK_SIZE: usize = 512;
-/// Smaller blocks use one thread, because waking others costs more than they save.
-const MIN_PARALLEL_LOOKUP_COUNT: usize = 8192;
 
 fn is_release(operation: &Operation) -> bool {
     matches!(operation.kind, OperationKind::Capture | OperationKind::Void | OperationKind::ExpireHold)
 }
 
-impl State {
-    /// Sets `hints[i]` to the first candidate slots of `operations[i]`. It only reads, so threads can share it.
-    pub fn find_hints(&self, operations: &[Operation], hints: &mut [SlotHints], pool: Option<&ThreadPool>) {
-        let Some(pool) = pool.filter(|_| operations.len() >= MIN_PARALLEL_LOOKUP_COUNT) else {
-            let batches = operations.chunks(LOOKUP_BATCH_SIZE).zip(hints.chunks_mut(LOOKUP_BATCH_SIZE));
-            return batches.for_each(|(operations, hints)| self.find_batch_hints(operations, hints));
-        };
-        let tasks = operations.chunks(LOOKUP_TASK_SIZE).zip(hints.chunks_mut(LOOKUP_TASK_SIZE)).collect();
-        share_tasks(pool, tasks, |(operations, hints)| self.find_hints(operations, hints, None));
-    }
-
-    fn find_batch_hints(&self, operations: &[Operation], hints: &mut [SlotHints]) {
-        let index = &self.account_index;
+/// Sets `hints[i]` to the first candidate slots of `operations[i]`.
+pub(crate) fn find_account_hints(index: &AccountIndex, operations: &[Operation], hints: &mut [SlotHints]) {
+    for (operations, hints) in operations.chunks(LOOKUP_BATCH_SIZE).zip(hints.chunks_mut(LOOKUP_BATCH_SIZE)) {
         for (operation, tags) in operations.iter().zip(&mut *hints) {
-            *tags = [index.compute_tag(operation.debit), index.compute_tag(operation.credit)];
-            tags.iter().for_each(|&tag| index.prefetch_tag(tag));
+            *tags = prefetch_accounts(index, [operation.debit, operation.credit]);
         }
-        if self.tables.get_table(TableId::Holds).is_some() {
-            self.replace_release_tags(operations, hints);
-        }
-        for hint in hints.as_flattened_mut() {
-            *hint = index.find_candidates(*hint).next().unwrap_or(NO_HINT);
-        }
+        hints.iter_mut().for_each(|tags| *tags = find_first_candidates(index, *tags));
     }
+}
 
-    /// Gives each operation that releases a hold the tags of that hold's accounts.
-    fn replace_release_tags(&self, operations: &[Operation], tags: &mut [SlotHints]) {
+/// Returns the tags of `ids`.
+#[inline(always)]
+fn prefetch_accounts(index: &AccountIndex, ids: [u64; 2]) -> [u32; 2] {
+    let tags = [index.compute_tag(ids[0]), index.compute_tag(ids[1])];
+    tags.iter().for_each(|&tag| index.prefetch_tag(tag));
+    tags
+}
+
+#[inline(always)]
+fn find_first_candidates(index: &AccountIndex, [debit, credit]: [u32; 2]) -> SlotHints {
+    [
+        index.find_candidates(debit).next().unwrap_or(NO_HINT),
+        index.find_candidates(credit).next().unwrap_or(NO_HINT),
+    ]
+}
+
+impl State {
+    /// Gives each operation that releases a hold the hints of that hold's accounts.
+    pub fn find_release_hints(&self, operations: &[Operation], hints: &mut [SlotHints]) {
+        if self.tables.get_table(TableId::Holds).is_none() {
+            return;
+        }
         let hold_ids =
             operations.iter().filter(|operation| is_release(operation)).map(|release| &release.argument);
         let find_slot = |id| self.side_index.find_hold_candidates(id).next();
@@ -55,11 +56,14 @@ impl State {
         for slot in hold_ids.filter_map(find_slot) {
             prefetch(self.tables.get_cells(TableId::Holds), 2 * slot as usize, 2);
         }
-        for (release, tags) in operations.iter().zip(tags).filter(|(operation, _)| is_release(operation)) {
+        let index = self.account_index.read();
+        for (release, tags) in operations.iter().zip(&mut *hints).filter(|it| is_release(it.0)) {
             if let Some(hold) = find_slot(&release.argument).map(|slot| self.read_record::<Hold>(slot)) {
-                *tags = [hold.debit, hold.credit].map(|id| self.account_index.compute_tag(id));
-                tags.iter().for_each(|&tag| self.account_index.prefetch_tag(tag));
+                *tags = prefetch_accounts(&index, [hold.debit, hold.credit]);
             }
+        }
+        for (_, tags) in operations.iter().zip(hints).filter(|it| is_release(it.0)) {
+            *tags = find_first_candidates(&index, *tags);
         }
     }
 

@@ -157,6 +157,11 @@ impl SideIndex {
         self.expiry_order.iter().copied().take_while(move |key| key.get_deadline_ms() <= time_ms)
     }
 
+    /// Returns `u64::MAX` if no hold is open.
+    pub fn get_min_deadline_ms(&self) -> u64 {
+        self.expiry_order.first().map_or(u64::MAX, |key| key.get_deadline_ms())
+    }
+
     /// `table` is `Holds` or `Terms`.
     pub fn get_free_slots(&self, table: TableId) -> &FreeSlots {
         if table == TableId::Holds { &self.free_holds } else { &self.free_terms }

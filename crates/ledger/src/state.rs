@@ -1,25 +1,44 @@
-//! The state at the tip: the tables, the key queue, and the indexes that follow from them.
+//! The state after the last applied block: the tables, the key queue, and the indexes that follow from them.
+
+use std::sync::Arc;
 
 use attestlog_types::Account;
 use attestlog_types::manifest::KeyRange;
 use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord, Resource, TableId, Usage};
+use parking_lot::RwLock;
 
 use crate::account_index::AccountIndex;
-use crate::history::Version;
 use crate::keyed_hash::KeyedHasher;
 use crate::keys::KeyQueue;
 use crate::side_index::{ExpiryKey, SideIndex};
 use crate::store::{CellReader, StateStore};
-use crate::table::Tables;
-use crate::undo::OldValues;
-use crate::{LedgerConfig, StateError, run_concurrently};
+use crate::table::{ChangedLeaves, Tables};
+use crate::undo::{ByTable, OldCells};
+use crate::{ExecutionPath, LedgerConfig, StateError, run_concurrently};
+
+/// The sizes of a state.
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    pub cell_counts: ByTable<usize>,
+    pub keys: KeyRange,
+}
+
+/// Takes the cells back to the parent of an applied block, until the history has its undo log.
+pub(crate) struct UnsealedBlock {
+    pub height: u64,
+    pub old_cells: Arc<OldCells>,
+    pub parent_extent: Extent,
+}
 
 pub(crate) struct State {
     pub tables: Tables,
-    pub account_index: AccountIndex,
+    /// The preparation of later blocks reads it without the lock of the state.
+    pub account_index: Arc<RwLock<AccountIndex>>,
     pub side_index: SideIndex,
     pub keys: KeyQueue,
     pub key_range: KeyRange,
+    /// By ascending height. The first ones may have been sealed since the last block was applied.
+    pub unsealed_blocks: Vec<UnsealedBlock>,
 }
 
 impl State {
@@ -41,7 +60,8 @@ impl State {
         if let Some(id) = duplicate_id {
             return Err(StateError::DuplicateAccount { id });
         }
-        Ok(Self { side_index: side_index?, tables, account_index, keys, key_range })
+        let (account_index, side_index) = (Arc::new(RwLock::new(account_index)), side_index?);
+        Ok(Self { side_index, tables, account_index, keys, key_range, unsealed_blocks: Vec::new() })
     }
 
     #[inline(always)]
@@ -49,16 +69,29 @@ impl State {
         zerocopy::transmute_ref!(&self.tables.accounts.cells[..])
     }
 
-    /// Ends the block without sorting, and returns the old content of every written cell, by table.
-    pub fn take_writes(&mut self) -> [OldValues<Cell>; TableId::COUNT] {
-        let mut writes: [OldValues<Cell>; TableId::COUNT] = Default::default();
+    pub fn get_extent(&self) -> Extent {
+        Extent { cell_counts: TableId::ALL.map(|id| self.tables.get_cells(id).len()), keys: self.key_range }
+    }
+
+    /// Ends the block without sorting, and returns the old content of every written cell.
+    pub fn take_writes(&mut self) -> OldCells {
+        let mut writes = OldCells::default();
         self.tables.iter_mut().for_each(|(id, table)| writes[id as usize] = table.take_writes());
         writes
     }
 
-    /// Takes everything but the trees back to `parent`. `old_cells` has the cells that its child overwrote, by table.
-    pub fn restore_cells(&mut self, old_cells: [&OldValues<Cell>; TableId::COUNT], parent: &Version) {
-        while self.get_account_count() > parent.get_cell_count(TableId::Accounts) {
+    /// Ends the block with `Table::take_sorted_writes`.
+    pub fn take_sorted_writes(&mut self, path: ExecutionPath) -> (OldCells, ByTable<ChangedLeaves>) {
+        let (mut old_cells, mut leaves): (OldCells, ByTable<_>) = Default::default();
+        for (id, table) in self.tables.iter_mut() {
+            (old_cells[id as usize], leaves[id as usize]) = table.take_sorted_writes(path);
+        }
+        (old_cells, leaves)
+    }
+
+    /// Goes back to the state with the extent `parent`, whose child overwrote `old_cells`.
+    pub fn restore_cells(&mut self, old_cells: &OldCells, parent: &Extent) {
+        while self.get_account_count() > parent.cell_counts[TableId::Accounts as usize] {
             self.pop_account();
         }
         for (id, table) in self.tables.iter_mut() {
@@ -67,9 +100,9 @@ impl State {
                     self.side_index.update_cell(id, index, std::mem::replace(cell, *old), *old);
                 }
             }
-            table.cells.truncate_zeros(parent.get_cell_count(id));
+            table.cells.truncate_zeros(parent.cell_counts[id as usize]);
         }
-        self.key_range = parent.keys.range;
+        self.key_range = parent.keys;
         self.keys.truncate(self.key_range.end);
     }
 }
@@ -85,7 +118,8 @@ impl StateStore for State {
     fn find_slot(&self, id: u64) -> Option<u32> {
         let has_id =
             |slot: &u32| self.get_accounts().get(*slot as usize).is_some_and(|record| record.id == id);
-        self.account_index.find_candidates(self.account_index.compute_tag(id)).find(has_id)
+        let index = self.account_index.read();
+        index.find_candidates(index.compute_tag(id)).find(has_id)
     }
 
     #[inline(always)]
@@ -105,13 +139,13 @@ impl StateStore for State {
 
     fn push_account(&mut self, account: Account) {
         let slot = self.get_account_count() as u32;
-        self.account_index.insert(account.id, slot);
+        self.account_index.write().insert(account.id, slot);
         *self.tables.accounts.open_cell(slot) = account.into();
     }
 
     fn pop_account(&mut self) {
         let slot = self.get_account_count() - 1;
-        self.account_index.remove(self.get_account(slot as u32).id, slot as u32);
+        self.account_index.write().remove(self.get_account(slot as u32).id, slot as u32);
         self.tables.accounts.cells.resize(slot);
     }
 

@@ -1,29 +1,41 @@
-//! One authenticated array of cells: its tree, and the log of what the current block overwrote.
+//! One array of cells, and the log of what the current block overwrote.
 
 use std::io;
 
-use attestlog_types::Hash;
-use attestlog_types::state::{CHUNK_LEVELS, LEAF_ACCOUNTS};
+use attestlog_types::state::{LEAF_ACCOUNTS, LEAF_BYTES};
 use attestlog_types::tables::{Cell, TableId};
 use rayon::ThreadPool;
 
+use crate::ExecutionPath;
 use crate::memory::{MappedArray, prefetch};
 use crate::sort::sort_by_slot;
-use crate::tree::StateTree;
-use crate::undo::{OldValues, TableUndo};
-use crate::{ExecutionPath, LedgerConfig};
+use crate::undo::IndexedValues;
 
 const WORD_BITS: usize = u64::BITS as usize;
-/// How many writes ahead `drain_sorted_writes` prefetches.
+/// How many writes ahead `take_sorted_writes` prefetches.
 const PREFETCH_DISTANCE: usize = 16;
+
+/// Copies of the leaves with a changed cell, by ascending index. They are hashed while later blocks change the table.
+pub(crate) type ChangedLeaves = IndexedValues<[u8; LEAF_BYTES]>;
+
+impl ChangedLeaves {
+    /// Returns the bytes of the cells at the ascending `indexes`, which lie in exactly these leaves.
+    pub fn iter_cells(&self, indexes: &[u32]) -> impl Iterator<Item = (u32, &[u8])> {
+        let mut offset = 0;
+        indexes.iter().map(move |&index| {
+            offset += usize::from(self.indexes[offset] != index / LEAF_ACCOUNTS as u32);
+            let cells = self.values[offset].as_chunks::<{ size_of::<Cell>() }>().0;
+            (index, &cells[index as usize % LEAF_ACCOUNTS][..])
+        })
+    }
+}
 
 pub(crate) struct Table {
     pub cells: MappedArray<Cell>,
-    pub tree: StateTree,
     /// One bit for each cell, set while the cell is in `writes`.
     written_bits: MappedArray<u64>,
     /// The content that each written cell had before the block, in order of first write.
-    writes: OldValues<Cell>,
+    writes: IndexedValues<Cell>,
     sort_keys: Vec<u64>,
     sort_scratch: Vec<u64>,
 }
@@ -34,23 +46,18 @@ impl Table {
         let capacity = id.get_max_cell_count();
         Ok(Self {
             cells: MappedArray::with_capacity(capacity)?,
-            tree: StateTree::new(capacity)?,
             written_bits: MappedArray::with_capacity(capacity.div_ceil(WORD_BITS))?,
-            writes: OldValues::default(),
+            writes: IndexedValues::default(),
             sort_keys: Vec::new(),
             sort_scratch: Vec::new(),
         })
     }
 
-    /// Sets the number of cells. New cells are zero. The tree is not changed.
+    /// Sets the number of cells. New cells are zero.
     pub fn resize(&mut self, cell_count: usize, pool: Option<&ThreadPool>) {
         self.cells.resize_and_prefault(cell_count, pool);
         let word_count = self.written_bits.len().max(cell_count.div_ceil(WORD_BITS));
         self.written_bits.resize_and_prefault(word_count, pool);
-    }
-
-    pub fn get_chunk_roots(&self) -> &[Hash] {
-        self.tree.get_level(CHUNK_LEVELS)
     }
 
     /// Starts loading what `edit_cell` needs. `index` may be out of bounds.
@@ -92,8 +99,8 @@ impl Table {
         }
     }
 
-    /// Ends the block. Calls `visit(index, old, new)` for each cell that differs, in ascending order.
-    pub fn drain_sorted_writes(&mut self, path: ExecutionPath, mut visit: impl FnMut(u32, &Cell, &Cell)) {
+    /// Ends the block. Returns the old content of each cell that differs, in ascending order, and the leaves.
+    pub fn take_sorted_writes(&mut self, path: ExecutionPath) -> (IndexedValues<Cell>, ChangedLeaves) {
         let keys = &mut self.sort_keys;
         keys.clear();
         keys.extend(
@@ -106,50 +113,39 @@ impl Table {
             ExecutionPath::Plain => keys.sort_unstable(),
         }
         let (cells, written_bits) = (&self.cells[..], &mut self.written_bits[..]);
+        let all_leaves = self.cells.as_padded_groups();
+        let (mut old_cells, mut leaves) =
+            (IndexedValues::with_capacity(keys.len()), ChangedLeaves::with_capacity(keys.len()));
         let split_key = |key: u64| ((key >> 32) as usize, key as u32 as usize);
         for (key_index, &key) in keys.iter().enumerate() {
             if let Some(&key) =
                 keys.get(key_index + PREFETCH_DISTANCE).filter(|_| path == ExecutionPath::Tuned)
             {
                 let (index, write) = split_key(key);
-                prefetch(cells, index, 1);
+                prefetch(all_leaves, index / LEAF_ACCOUNTS, 1);
                 prefetch(&self.writes.values, write, 1);
             }
             let (index, write) = split_key(key);
             written_bits[index / WORD_BITS] = 0;
             let old = &self.writes.values[write];
             // A cell is out of bounds if a failed group added it.
-            if let Some(new) = cells.get(index).filter(|new| *new != old) {
-                visit(index as u32, old, new);
+            if cells.get(index).is_some_and(|new| new != old) {
+                old_cells.push(index as u32, *old);
+                let leaf_index = index / LEAF_ACCOUNTS;
+                if leaves.indexes.last() != Some(&(leaf_index as u32)) {
+                    leaves.push(leaf_index as u32, all_leaves[leaf_index]);
+                }
             }
         }
         self.writes.clear();
+        (old_cells, leaves)
     }
 
     /// Ends the block without sorting, and returns the old content of every written cell.
-    pub fn take_writes(&mut self) -> OldValues<Cell> {
+    pub fn take_writes(&mut self) -> IndexedValues<Cell> {
         let written_bits = &mut self.written_bits[..];
         self.writes.indexes.iter().for_each(|&index| written_bits[index as usize / WORD_BITS] = 0);
         std::mem::take(&mut self.writes)
-    }
-
-    /// Rehashes the cells of `undo.cells` and those after the first `parent_count`, and saves the old nodes in `undo`.
-    pub fn update_tree(
-        &mut self,
-        undo: &mut TableUndo,
-        parent_count: usize,
-        config: &LedgerConfig,
-        path: ExecutionPath,
-    ) {
-        let TableUndo { cells: OldValues { indexes: changed, .. }, nodes } = undo;
-        let (old_changed, new_changed) =
-            changed.split_at(changed.partition_point(|index| (*index as usize) < parent_count));
-        if parent_count + new_changed.len() == self.cells.len() {
-            return self.tree.update(&self.cells, changed, nodes, config, path);
-        }
-        let indexes: Vec<u32> =
-            old_changed.iter().copied().chain(list_added_leaves(parent_count, self.cells.len())).collect();
-        self.tree.update(&self.cells, &indexes, nodes, config, path);
     }
 }
 
@@ -188,14 +184,6 @@ impl Tables {
         self.get_cells(id).get(index as usize).copied().unwrap_or_default()
     }
 
-    pub fn get_level(&self, id: TableId, level: usize) -> &[Hash] {
-        self.get_table(id).map_or(&[], |table| table.tree.get_level(level))
-    }
-
-    pub fn get_root(&self, id: TableId) -> Hash {
-        self.get_table(id).map_or(Hash::ZERO, |table| table.tree.get_root())
-    }
-
     /// Returns the table, and creates it if it does not exist.
     ///
     /// # Panics
@@ -207,6 +195,10 @@ impl Tables {
     }
 
     /// Returns the tables that exist.
+    pub fn iter(&self) -> impl Iterator<Item = (TableId, &Table)> {
+        TableId::ALL.into_iter().filter_map(|id| Some((id, self.get_table(id)?)))
+    }
+
     pub fn iter_mut(&mut self) -> impl Iterator<Item = (TableId, &mut Table)> {
         let side_tables = TableId::SIDE.into_iter().zip(&mut self.side_tables);
         let side_tables = side_tables.filter_map(|(id, table)| Some((id, table.as_mut()?)));

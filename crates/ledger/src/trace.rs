@@ -10,7 +10,7 @@ use zerocopy::IntoBytes;
 
 use crate::delta::DeltaHasher;
 use crate::overlay::Overlay;
-use crate::rules::{BlockContext, Interpreter, find_group_end, list_expiries};
+use crate::rules::{BlockContext, ExpiryClock, Interpreter, find_group_end, list_expiries};
 use crate::store::{CellReader, NO_HINT, StateStore};
 use crate::view::StateView;
 use crate::{AdmittedTimes, ExecutionError, ExecutionPath, Ledger, ReadError};
@@ -59,7 +59,12 @@ impl Ledger {
             (body.get_operations(), self.classify_ids(block, context.protocol_version));
         let mut overlay =
             Overlay::new(&view).map_err(|_| ReadError::HeightNotRetained { height: parent.header.height })?;
-        let due_expiries = list_expiries(&overlay, parent, header.timestamp_us);
+        let clock = ExpiryClock {
+            parent_hash: parent.hash,
+            parent_timestamp_us: parent.header.timestamp_us,
+            timestamp_us: header.timestamp_us,
+        };
+        let due_expiries = list_expiries(&overlay, &clock);
         let mut interpreter = Interpreter::begin_block(
             &mut overlay,
             parent.registry.clone(),
@@ -84,9 +89,10 @@ impl Ledger {
         }
         let Interpreter { registry, effects, .. } = interpreter;
 
-        let mut buffer = Vec::new();
-        let mut delta = DeltaHasher::new(&mut buffer, ExecutionPath::Plain);
-        overlay.iter_changes(TableId::Accounts).for_each(|(slot, cell)| delta.add_account(slot, &cell));
+        let mut delta = DeltaHasher::new(ExecutionPath::Plain);
+        overlay
+            .iter_changes(TableId::Accounts)
+            .for_each(|(slot, cell)| delta.add_account(slot, cell.as_bytes()));
         let roots = TableRoots {
             side_tables: TableId::SIDE.map(|table| overlay.compute_root(table)),
             keys_hash: overlay.compute_keys_hash(),
@@ -101,7 +107,7 @@ impl Ledger {
         let TableRoot { cell_count, root } = overlay.compute_root(TableId::Accounts);
         let state_root =
             compute_state_root(cell_count, &root, &registry.signers.get_hash(), &roots.compute_hash());
-        self.check_keys_intact()?;
+        view.state.check_keys_intact(parent.header.height)?;
         Ok(ExecutionTrace { results, effects, entry_digests, delta_hash, state_root })
     }
 
@@ -114,7 +120,7 @@ impl Ledger {
         if parent.hash != header.parent_hash {
             return Err(ExecutionError::UnknownParent {
                 hash: header.parent_hash,
-                final_height: self.get_final_height(),
+                final_height: view.history.get_final_height(),
             });
         }
         header.check_parent(&parent.header, &parent.hash)?;

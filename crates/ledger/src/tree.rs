@@ -1,4 +1,4 @@
-//! The Merkle tree over the cells of one table, one dense array for each level. `types::state` defines its shape.
+//! The Merkle trees over the cells of the tables, with one dense array for each level. `types::state` defines its shape.
 
 use std::io;
 use std::ops::Range;
@@ -6,14 +6,18 @@ use std::ops::Range;
 use attestlog_types::state::{
     CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, get_tree_depth,
 };
-use attestlog_types::tables::Cell;
+use attestlog_types::tables::{Cell, TableId};
 use attestlog_types::{Domain, Hash};
 use rayon::prelude::*;
 
-use crate::memory::MappedArray;
-use crate::tree_update::update_levels;
-use crate::undo::{OldNodes, OldValues};
-use crate::{ExecutionPath, LedgerConfig, MAX_ACCOUNTS};
+use crate::memory::{MappedArray, prefetch};
+use crate::state::Extent;
+use crate::table::Tables;
+use crate::undo::{ByTable, NodeValues};
+use crate::{LedgerConfig, MAX_ACCOUNTS};
+
+/// How many nodes ahead `swap_nodes` prefetches.
+const PREFETCH_DISTANCE: usize = 32;
 
 /// The leaves and the node levels of a tree with `MAX_ACCOUNTS` slots.
 pub(crate) const MAX_LEVEL_COUNT: usize = (MAX_ACCOUNTS / LEAF_ACCOUNTS - 1).ilog(NODE_ARITY) as usize + 2;
@@ -38,6 +42,11 @@ impl StateTree {
 
     pub fn get_level(&self, level: usize) -> &[Hash] {
         &self.levels[level]
+    }
+
+    /// Returns the nodes of `level` by parent, padded with zeros.
+    pub fn get_sibling_groups(&self, level: usize) -> &[[u8; NODE_BYTES]] {
+        self.levels[level].as_padded_groups()
     }
 
     /// Returns the root, which is zero without cells.
@@ -101,25 +110,64 @@ impl StateTree {
         }
     }
 
-    /// Rehashes the ancestors of the cells at the ascending `indexes`, and saves the old nodes in `old_nodes`.
-    pub fn update(
-        &mut self,
-        cells: &MappedArray<Cell>,
-        indexes: &[u32],
-        old_nodes: &mut OldNodes,
-        config: &LedgerConfig,
-        path: ExecutionPath,
-    ) {
-        self.resize(cells.len(), None);
-        let (used_undos, unused_undos) = old_nodes.split_at_mut(self.depth + 1);
-        unused_undos.iter_mut().for_each(OldValues::clear);
-        update_levels(cells, indexes, &mut self.levels, used_undos, config, path);
+    /// Adjusts the levels to `cell_count`, and exchanges `nodes` with those that the tree then has at their indexes.
+    fn swap_nodes(&mut self, nodes: &mut NodeValues, cell_count: usize) {
+        self.resize(cell_count, None);
+        for (level, nodes) in self.levels.iter_mut().zip(nodes) {
+            let level = &mut level[..];
+            for (offset, (index, node)) in nodes.indexes.iter().zip(&mut nodes.values).enumerate() {
+                if let Some(later_index) = nodes.indexes.get(offset + PREFETCH_DISTANCE) {
+                    prefetch(level, *later_index as usize, 1);
+                }
+                if let Some(own_node) = level.get_mut(*index as usize) {
+                    std::mem::swap(own_node, node);
+                }
+            }
+        }
+    }
+}
+
+/// A tree reserves its address space when its table is first written, so that a process can hold many small ledgers.
+#[derive(Default)]
+pub(crate) struct Trees(ByTable<Option<StateTree>>);
+
+impl Trees {
+    pub fn get_tree(&self, id: TableId) -> Option<&StateTree> {
+        self.0[id as usize].as_ref()
     }
 
-    /// Reverts `update`. The block's parent had `cell_count` cells.
-    pub fn restore_nodes(&mut self, old_nodes: &OldNodes, cell_count: usize) {
-        self.resize(cell_count, None);
-        self.levels.iter_mut().zip(old_nodes).for_each(|(nodes, old_nodes)| old_nodes.restore_all(0, nodes));
+    /// Returns the tree, and creates it if it does not exist.
+    ///
+    /// # Panics
+    /// If the address space is exhausted, which `check_address_space` rules out at start-up.
+    pub fn open_tree(&mut self, id: TableId) -> &mut StateTree {
+        self.0[id as usize].get_or_insert_with(|| {
+            StateTree::new(id.get_max_cell_count())
+                .unwrap_or_else(|error| panic!("cannot reserve address space for the tree {id:?}: {error}"))
+        })
+    }
+
+    pub fn get_level(&self, id: TableId, level: usize) -> &[Hash] {
+        self.get_tree(id).map_or(&[], |tree| tree.get_level(level))
+    }
+
+    pub fn get_root(&self, id: TableId) -> Hash {
+        self.get_tree(id).map_or(Hash::ZERO, StateTree::get_root)
+    }
+
+    /// Hashes every node from the cells.
+    pub fn rebuild(&mut self, tables: &Tables, config: &LedgerConfig) {
+        tables.iter().for_each(|(id, table)| self.open_tree(id).rebuild(&table.cells, config));
+    }
+
+    /// Moves the trees to a state with `extent`. `nodes` holds the nodes that differ in it, and receives the replaced
+    /// ones.
+    pub fn swap_nodes(&mut self, nodes: &mut ByTable<Option<Box<NodeValues>>>, extent: &Extent) {
+        for (id, nodes) in TableId::ALL.into_iter().zip(nodes) {
+            if let Some(nodes) = nodes {
+                self.open_tree(id).swap_nodes(nodes, extent.cell_counts[id as usize]);
+            }
+        }
     }
 }
 

@@ -1,180 +1,189 @@
-//! Rehashes the ancestors of changed records.
+//! Hashes the ancestors of changed leaves, without changing the tree.
 //!
-//! With a pool, a large update is split into runs of whole chunks. A thread hashes a run from its leaves to its chunk
-//! roots, so threads meet once for each block, not once for each level.
+//! An update is split into runs of whole chunks. A thread hashes a run from its leaves to its chunk roots, so threads
+//! meet once for each block, not once for each level.
+
+use std::ops::Range;
 
 use attestlog_types::hash::VectorWidth;
-use attestlog_types::state::{CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES};
-use attestlog_types::tables::Cell;
+use attestlog_types::state::{
+    CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, get_tree_depth,
+};
 use attestlog_types::{Domain, Hash};
-use zerocopy::IntoBytes;
 
-use crate::concurrency::share_tasks;
-use crate::memory::{MappedArray, prefetch};
-use crate::undo::OldValues;
+use crate::concurrency::Task;
+use crate::memory::prefetch;
+use crate::table::ChangedLeaves;
+use crate::tree::StateTree;
+use crate::undo::{IndexedValues, NodeValues};
 use crate::{ExecutionPath, LedgerConfig};
 
 /// The lanes of the widest vector unit.
 const HASH_BATCH_SIZE: usize = 16;
-/// Blocks that change fewer leaves use one thread, because waking others costs more than they save.
-/// See `journal/state-commitment.md`.
-const MIN_PARALLEL_LEAF_COUNT: usize = 4096;
-/// A run of chunks with more changed leaves is split into two tasks.
-const MAX_TASK_LEAF_COUNT: usize = 1024;
+/// How many nodes ahead the children are prefetched.
+const PREFETCH_DISTANCE: usize = 2 * HASH_BATCH_SIZE;
+/// A task ends with the chunk of this many changed leaves.
+const TASK_LEAF_COUNT: usize = 1024;
 
-/// Rehashes the ancestors of the ascending `slots`, and saves the old nodes in `undos`, which has one element for each
-/// level up to the root.
-pub(crate) fn update_levels(
-    records: &MappedArray<Cell>,
-    slots: &[u32],
-    levels: &mut [MappedArray<Hash>],
-    undos: &mut [OldValues<Hash>],
-    config: &LedgerConfig,
-    path: ExecutionPath,
-) {
-    list_parents::<{ LEAF_ACCOUNTS as u32 }>(slots, &mut undos[0]);
-    for level in 1..undos.len() {
-        let (lower, upper) = undos.split_at_mut(level);
-        list_parents::<{ NODE_ARITY as u32 }>(&lower[level - 1].indexes, &mut upper[0]);
-    }
-    let is_large = path == ExecutionPath::Tuned && undos[0].indexes.len() >= MIN_PARALLEL_LEAF_COUNT;
-    let pool = config.get_pool().filter(|pool| is_large && pool.current_num_threads() > 1);
-    let leaves = records.as_padded_groups();
-    let updater = Updater { leaves, path, width: config.vector_width };
+type LeafBytes = [u8; LEAF_BYTES];
 
-    let chunk_parts = borrow_parts(levels, &mut undos[..=CHUNK_LEVELS]);
-    match pool {
-        Some(pool) => {
-            let mut tasks = Vec::new();
-            split_tasks(chunk_parts, &mut tasks);
-            share_tasks(pool, tasks, |parts| updater.hash_chunks(parts));
-        }
-        None => updater.hash_chunks(chunk_parts),
-    }
-    updater.hash_parents(&mut borrow_parts(&mut levels[CHUNK_LEVELS..], &mut undos[CHUNK_LEVELS..]));
+/// The new nodes of one table.
+pub(crate) struct TreeUpdate<'a> {
+    hasher: LevelHasher<'a>,
+    /// The input of each of `nodes[0]`.
+    leaves: Vec<&'a LeafBytes>,
+    nodes: Box<NodeValues>,
+    depth: usize,
 }
 
-/// Sets `parents.indexes` to the distinct parents of the ascending `children`, and sizes `parents.values` to match.
-fn list_parents<const ARITY: u32>(children: &[u32], parents: &mut OldValues<Hash>) {
-    parents.indexes.resize(children.len(), 0);
+impl<'a> TreeUpdate<'a> {
+    /// Lists the nodes to hash, or returns `None` if there are none. The table grows by the cells `added_cells`.
+    pub fn new(
+        tree: Option<&'a StateTree>,
+        changed: &'a ChangedLeaves,
+        added_cells: Range<usize>,
+        config: &LedgerConfig,
+        path: ExecutionPath,
+    ) -> Option<Self> {
+        if changed.indexes.is_empty() && added_cells.is_empty() {
+            return None;
+        }
+        let (mut nodes, depth) = (Box::<NodeValues>::default(), get_tree_depth(added_cells.end as u64));
+        // An added leaf needs a hash even if it is all zero.
+        let added_leaves = added_cells.start.div_ceil(LEAF_ACCOUNTS)..added_cells.end.div_ceil(LEAF_ACCOUNTS);
+        let old_count = changed.indexes.partition_point(|index| (*index as usize) < added_leaves.start);
+        let mut leaves: Vec<_> = changed.values[..old_count].iter().collect();
+        leaves.resize(old_count + added_leaves.len(), &[0; LEAF_BYTES]);
+        for (index, leaf) in changed.iter().skip(old_count) {
+            leaves[old_count + index as usize - added_leaves.start] = leaf;
+        }
+        if leaves.is_empty() {
+            return None;
+        }
+        let indexes = changed.indexes[..old_count].iter().copied();
+        nodes[0].indexes.extend(indexes.chain(added_leaves.start as u32..added_leaves.end as u32));
+        nodes[0].values.resize(leaves.len(), Hash::ZERO);
+        for level in 1..=depth {
+            nodes[level] = list_parents(&nodes[level - 1].indexes);
+        }
+        Some(Self { hasher: LevelHasher { tree, path, width: config.vector_width }, leaves, nodes, depth })
+    }
+
+    /// Adds the tasks that hash the levels up to the chunk roots.
+    pub fn add_chunk_tasks<'task>(&'task mut self, tasks: &mut Vec<Task<'task>>) {
+        let (hasher, mut leaves) = (&self.hasher, &self.leaves[..]);
+        let mut levels: Vec<_> = self.nodes[..=CHUNK_LEVELS].iter_mut().map(LevelPart::new).collect();
+        while !leaves.is_empty() {
+            let last_leaf = levels[0].indexes[TASK_LEAF_COUNT.min(leaves.len()) - 1];
+            let get_width = |level: usize| (NODE_ARITY as u32).pow((CHUNK_LEVELS - level) as u32);
+            let end_chunk = last_leaf / get_width(0) + 1;
+            let mut parts: Vec<_> = (levels.iter_mut().enumerate())
+                .map(|(level, part)| part.take_front(end_chunk * get_width(level)))
+                .collect();
+            let task_leaves = leaves.split_off(..parts[0].indexes.len()).expect("one input for each leaf");
+            tasks.push(Box::new(move || {
+                hasher.hash_inputs(&Domain::STATE_LEAF, task_leaves, parts[0].nodes);
+                hasher.hash_parents(0, &mut parts);
+            }));
+        }
+    }
+
+    /// Call it after the tasks have run.
+    pub fn hash_upper_levels(&mut self) {
+        let mut parts: Vec<_> =
+            self.nodes[CHUNK_LEVELS..=self.depth].iter_mut().map(LevelPart::new).collect();
+        self.hasher.hash_parents(CHUNK_LEVELS, &mut parts);
+    }
+
+    pub fn get_root(&self) -> Hash {
+        self.nodes[self.depth].values[0]
+    }
+
+    pub fn into_nodes(self) -> Box<NodeValues> {
+        self.nodes
+    }
+}
+
+/// Returns the distinct parents of the ascending `children`, with zero values.
+fn list_parents(children: &[u32]) -> IndexedValues<Hash> {
+    let mut indexes = vec![0; children.len()];
     let (mut count, mut previous) = (0, u32::MAX);
-    for parent in children.iter().map(|child| child / ARITY) {
+    for parent in children.iter().map(|child| child / NODE_ARITY as u32) {
         // Branch-free, because whether two children share a parent is unpredictable.
-        parents.indexes[count] = parent;
+        indexes[count] = parent;
         count += usize::from(parent != previous);
         previous = parent;
     }
-    parents.indexes.truncate(count);
-    parents.values.resize(count, Hash::ZERO);
+    indexes.truncate(count);
+    IndexedValues { indexes, values: vec![Hash::ZERO; count] }
 }
 
-/// The nodes of one level from `first_index`, and which of them to rehash.
+/// Consecutive new nodes of one level.
 struct LevelPart<'a> {
-    first_index: usize,
-    nodes: &'a mut [Hash],
     indexes: &'a [u32],
-    /// Receives the old value of the node at each of `indexes`.
-    old_nodes: &'a mut [Hash],
+    nodes: &'a mut [Hash],
 }
 
-fn borrow_parts<'a>(
-    levels: &'a mut [MappedArray<Hash>],
-    undos: &'a mut [OldValues<Hash>],
-) -> Vec<LevelPart<'a>> {
-    let borrow_part = |(level, undo): (&'a mut MappedArray<Hash>, &'a mut OldValues<Hash>)| LevelPart {
-        first_index: 0,
-        nodes: level.as_padded_slice_mut(NODE_ARITY),
-        indexes: &undo.indexes,
-        old_nodes: &mut undo.values,
-    };
-    levels.iter_mut().zip(undos).map(borrow_part).collect()
-}
+impl<'a> LevelPart<'a> {
+    fn new(level: &'a mut IndexedValues<Hash>) -> Self {
+        Self { indexes: &level.indexes, nodes: &mut level.values }
+    }
 
-impl LevelPart<'_> {
-    fn split_at(self, node_index: usize) -> (Self, Self) {
-        let left_count = self.indexes.partition_point(|&index| (index as usize) < node_index);
-        let nodes = self.nodes.split_at_mut(node_index - self.first_index);
-        let (indexes, old_nodes) =
-            (self.indexes.split_at(left_count), self.old_nodes.split_at_mut(left_count));
-        (
-            Self {
-                first_index: self.first_index,
-                nodes: nodes.0,
-                indexes: indexes.0,
-                old_nodes: old_nodes.0,
-            },
-            Self { first_index: node_index, nodes: nodes.1, indexes: indexes.1, old_nodes: old_nodes.1 },
-        )
+    /// Removes and returns the nodes below `end_index`.
+    fn take_front(&mut self, end_index: u32) -> Self {
+        let front = ..self.indexes.partition_point(|index| *index < end_index);
+        let parts = self.indexes.split_off(front).zip(self.nodes.split_off_mut(front));
+        parts.map(|(indexes, nodes)| Self { indexes, nodes }).expect("one node for each index")
     }
 }
 
-/// Splits a run of chunks into shorter runs. `parts` holds its levels from the leaves to the chunk roots.
-fn split_tasks<'a>(parts: Vec<LevelPart<'a>>, tasks: &mut Vec<Vec<LevelPart<'a>>>) {
-    let chunks = parts[CHUNK_LEVELS].indexes;
-    if chunks.len() < 2 || parts[0].indexes.len() <= MAX_TASK_LEAF_COUNT {
-        return tasks.push(parts);
-    }
-    let middle_chunk = chunks[chunks.len() / 2] as usize;
-    let chunk_widths = (0..=CHUNK_LEVELS as u32).rev().map(|height| NODE_ARITY.pow(height));
-    let (left, right) =
-        parts.into_iter().zip(chunk_widths).map(|(part, width)| part.split_at(middle_chunk * width)).unzip();
-    split_tasks(left, tasks);
-    split_tasks(right, tasks);
-}
-
-struct Updater<'a> {
-    leaves: &'a [[u8; LEAF_BYTES]],
+struct LevelHasher<'a> {
+    /// `None` if the table was empty.
+    tree: Option<&'a StateTree>,
     path: ExecutionPath,
     width: VectorWidth,
 }
 
-impl Updater<'_> {
-    /// Hashes a run of chunks. `parts` holds its levels from the leaves to the chunk roots.
-    fn hash_chunks(&self, mut parts: Vec<LevelPart>) {
-        self.hash_part(&Domain::STATE_LEAF, &self.leaves[parts[0].first_index..], &mut parts[0]);
-        self.hash_parents(&mut parts);
-    }
-
-    /// Hashes each of `parts[1..]` from the part below it.
-    fn hash_parents(&self, parts: &mut [LevelPart]) {
-        for level in 1..parts.len() {
-            let (lower, upper) = parts.split_at_mut(level);
-            let children = lower[level - 1].nodes.as_bytes().as_chunks::<NODE_BYTES>().0;
-            self.hash_part(&Domain::STATE_NODE, children, &mut upper[0]);
-        }
-    }
-
-    /// `part.nodes[i]` is the hash of `inputs[i]`.
-    fn hash_part<const N: usize>(&self, domain: &Domain, inputs: &[[u8; N]], part: &mut LevelPart) {
+impl LevelHasher<'_> {
+    fn hash_inputs<const N: usize>(&self, domain: &Domain, inputs: &[&[u8; N]], outputs: &mut [Hash]) {
         if self.path == ExecutionPath::Tuned {
-            return self.hash_batches(domain, inputs, part);
+            return self.width.hash_many(domain, inputs, outputs);
         }
-        for (&index, old_node) in part.indexes.iter().zip(&mut *part.old_nodes) {
-            let offset = index as usize - part.first_index;
-            *old_node = std::mem::replace(&mut part.nodes[offset], domain.hash_bytes(&inputs[offset]));
+        outputs.iter_mut().zip(inputs).for_each(|(output, input)| *output = domain.hash_bytes(*input));
+    }
+
+    /// Hashes each of `parts[1..]` from the part below it. `parts[0]` lies at `first_level`.
+    fn hash_parents(&self, first_level: usize, parts: &mut [LevelPart]) {
+        for offset in 1..parts.len() {
+            let (lower, upper) = parts.split_at_mut(offset);
+            let old_groups =
+                self.tree.map_or(&[][..], |tree| tree.get_sibling_groups(first_level + offset - 1));
+            self.hash_level(old_groups, &lower[offset - 1], &mut upper[0]);
         }
     }
 
-    fn hash_batches<const N: usize>(&self, domain: &Domain, inputs: &[[u8; N]], part: &mut LevelPart) {
-        let LevelPart { first_index, nodes, indexes, old_nodes } = part;
-        let get_offset = |index: &u32| *index as usize - *first_index;
-        let mut later_batches = indexes.chunks(HASH_BATCH_SIZE);
-        let mut prefetch_next_batch = |nodes: &[Hash]| {
-            for offset in later_batches.next().unwrap_or_default().iter().map(get_offset) {
-                prefetch(inputs, offset, 1);
-                prefetch(nodes, offset, 1);
-            }
+    /// The input of a parent is its element of `old_groups`, with `children` in place of the old ones.
+    fn hash_level(&self, old_groups: &[[u8; NODE_BYTES]], children: &LevelPart, parents: &mut LevelPart) {
+        let mut prefetched = parents.indexes.iter().filter(|_| self.path == ExecutionPath::Tuned);
+        let mut prefetch_groups = |count| {
+            prefetched.by_ref().take(count).for_each(|index| prefetch(old_groups, *index as usize, 1))
         };
-        prefetch_next_batch(nodes);
-        let mut hashes = [Hash::ZERO; HASH_BATCH_SIZE];
-        for (batch, old_nodes) in indexes.chunks(HASH_BATCH_SIZE).zip(old_nodes.chunks_mut(HASH_BATCH_SIZE)) {
-            prefetch_next_batch(nodes);
-            let mut batch_inputs = [&inputs[0]; HASH_BATCH_SIZE];
-            batch_inputs.iter_mut().zip(batch).for_each(|(input, index)| *input = &inputs[get_offset(index)]);
-            self.width.hash_many(domain, &batch_inputs[..batch.len()], &mut hashes[..batch.len()]);
-            for ((index, old_node), hash) in batch.iter().zip(old_nodes).zip(&hashes) {
-                *old_node = std::mem::replace(&mut nodes[get_offset(index)], *hash);
+        prefetch_groups(PREFETCH_DISTANCE);
+        let mut children = children.indexes.iter().zip(&*children.nodes).peekable();
+        let mut groups = [[0; NODE_BYTES]; HASH_BATCH_SIZE];
+        for (indexes, outputs) in
+            parents.indexes.chunks(HASH_BATCH_SIZE).zip(parents.nodes.chunks_mut(HASH_BATCH_SIZE))
+        {
+            for (group, index) in groups.iter_mut().zip(indexes) {
+                *group = *old_groups.get(*index as usize).unwrap_or(&[0; NODE_BYTES]);
             }
+            prefetch_groups(HASH_BATCH_SIZE);
+            let (mut offset, last_index) = (0, indexes[indexes.len() - 1]);
+            while let Some((child, hash)) = children.next_if(|it| it.0 / NODE_ARITY as u32 <= last_index) {
+                offset += usize::from(child / NODE_ARITY as u32 != indexes[offset]);
+                groups[offset].as_chunks_mut().0[*child as usize % NODE_ARITY] = hash.0;
+            }
+            self.hash_inputs(&Domain::STATE_NODE, &groups.each_ref()[..indexes.len()], outputs);
         }
     }
 }

@@ -1,19 +1,31 @@
 //! Undo logs: the values that a block overwrote.
 
+use std::sync::Arc;
+
 use attestlog_types::Hash;
 use attestlog_types::state::CHUNK_LEVELS;
 use attestlog_types::tables::{Cell, TableId};
 
 use crate::tree::MAX_LEVEL_COUNT;
 
-/// Old elements of an array. Each index occurs once.
-#[derive(Clone, Default)]
-pub(crate) struct OldValues<T> {
+/// Some elements of an array. Each index occurs once.
+#[derive(Clone)]
+pub(crate) struct IndexedValues<T> {
     pub indexes: Vec<u32>,
     pub values: Vec<T>,
 }
 
-impl<T: Copy> OldValues<T> {
+impl<T> Default for IndexedValues<T> {
+    fn default() -> Self {
+        Self { indexes: Vec::new(), values: Vec::new() }
+    }
+}
+
+impl<T: Copy> IndexedValues<T> {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self { indexes: Vec::with_capacity(capacity), values: Vec::with_capacity(capacity) }
+    }
+
     #[inline(always)]
     pub fn push(&mut self, index: u32, value: T) {
         self.indexes.push(index);
@@ -52,67 +64,34 @@ impl<T: Copy> OldValues<T> {
     }
 }
 
-/// By tree level, from the leaves.
-pub(crate) type OldNodes = [OldValues<Hash>; MAX_LEVEL_COUNT];
+/// By `TableId`.
+pub(crate) type ByTable<T> = [T; TableId::COUNT];
 
-/// Takes one table back to its state before a block. Every list has ascending indexes.
-#[derive(Clone, Default)]
-pub(crate) struct TableUndo {
-    pub cells: OldValues<Cell>,
-    pub nodes: OldNodes,
-}
+/// The cells that a block overwrote.
+pub(crate) type OldCells = ByTable<IndexedValues<Cell>>;
 
-/// Takes the state after a block back to the state of its parent.
-#[derive(Clone, Default)]
+/// Some nodes of a tree, by level from the leaves, with ascending indexes.
+pub(crate) type NodeValues = [IndexedValues<Hash>; MAX_LEVEL_COUNT];
+
+/// Takes the state after a block back to the state of its parent. Every list has ascending indexes.
 pub(crate) struct BlockUndo {
-    /// By `TableId`. `None` until the table exists.
-    tables: [Option<Box<TableUndo>>; TableId::COUNT],
+    pub cells: Arc<OldCells>,
+    /// `None` if the block left the tree unchanged.
+    pub nodes: ByTable<Option<Box<NodeValues>>>,
 }
 
 impl BlockUndo {
-    pub fn get_table(&self, id: TableId) -> Option<&TableUndo> {
-        self.tables[id as usize].as_deref()
-    }
-
-    pub fn open_table(&mut self, id: TableId) -> &mut TableUndo {
-        self.tables[id as usize].get_or_insert_default()
-    }
-
-    pub fn iter_tables_mut(&mut self) -> impl Iterator<Item = &mut TableUndo> {
-        self.tables.iter_mut().flatten().map(Box::as_mut)
-    }
-
-    /// Returns the overwritten cells by `TableId`.
-    pub fn list_old_cells(&self) -> [&OldValues<Cell>; TableId::COUNT] {
-        static NO_CELLS: OldValues<Cell> = OldValues { indexes: Vec::new(), values: Vec::new() };
-        TableId::ALL.map(|id| self.get_table(id).map_or(&NO_CELLS, |undo| &undo.cells))
-    }
-
-    /// Returns whether the buffers were last grown for a far larger block.
-    pub fn is_oversized(&self) -> bool {
-        let is_oversized = |length: usize, capacity: usize| capacity > 8 * length + 256;
-        self.tables.iter().flatten().any(|undo| {
-            is_oversized(undo.cells.values.len(), undo.cells.values.capacity())
-                || is_oversized(undo.nodes[0].values.len(), undo.nodes[0].values.capacity())
-        })
-    }
-
-    /// Returns a copy without spare capacity and without the tree levels below the chunk roots.
-    pub fn create_compact_copy(&self) -> Self {
-        let copy_table = |undo: &TableUndo| {
-            let copy_level = |level: usize| {
-                if level < CHUNK_LEVELS { OldValues::default() } else { undo.nodes[level].clone() }
-            };
-            Box::new(TableUndo { cells: undo.cells.clone(), nodes: std::array::from_fn(copy_level) })
-        };
-        Self { tables: TableId::ALL.map(|id| self.get_table(id).map(copy_table)) }
+    /// Frees the tree levels below the chunk roots.
+    pub fn remove_lower_levels(&mut self) {
+        self.nodes.iter_mut().flatten().for_each(|nodes| nodes[..CHUNK_LEVELS].fill_with(Default::default));
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        let get_table_bytes = |undo: &TableUndo| {
-            let node_bytes: usize = undo.nodes.iter().map(OldValues::get_allocated_bytes).sum();
-            size_of::<TableUndo>() + undo.cells.get_allocated_bytes() + node_bytes
+        let get_tree_bytes = |nodes: &NodeValues| {
+            size_of::<NodeValues>() + nodes.iter().map(IndexedValues::get_allocated_bytes).sum::<usize>()
         };
-        self.tables.iter().flatten().map(|undo| get_table_bytes(undo)).sum()
+        let cell_bytes: usize = self.cells.iter().map(IndexedValues::get_allocated_bytes).sum();
+        let node_bytes: usize = self.nodes.iter().flatten().map(|nodes| get_tree_bytes(nodes)).sum();
+        size_of::<OldCells>() + cell_bytes + node_bytes
     }
 }

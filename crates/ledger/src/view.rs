@@ -1,4 +1,6 @@
-//! The state at a retained or pinned height: the tip's tables with the later blocks undone.
+//! The state at a retained or pinned height: the tables and trees with the later blocks undone.
+
+use std::ops::Deref;
 
 use attestlog_types::chunk::ChunkId;
 use attestlog_types::epoch::Ancestry;
@@ -9,55 +11,63 @@ use attestlog_types::state::{
 use attestlog_types::tables::{Cell, TableId, TableRecord};
 use attestlog_types::terms_proof::{Leaf, TreeReader};
 use attestlog_types::{Domain, Hash};
-use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
+use parking_lot::RwLockReadGuard;
 use zerocopy::IntoBytes;
 
-use crate::history::{PinnedState, Version};
+use crate::account_index::AccountIndex;
+use crate::history::{History, PinnedState, Version};
+use crate::state::State;
 use crate::store::CellReader;
-use crate::undo::TableUndo;
+use crate::tree::Trees;
+use crate::undo::IndexedValues;
 use crate::{Ledger, ReadError};
 
+/// While it lives, no block is applied and no nodes are swapped. Preparation and hashing go on.
 pub(crate) struct StateView<'a> {
     pub ledger: &'a Ledger,
-    source: ViewSource<'a>,
+    pub state: RwLockReadGuard<'a, State>,
+    pub account_index: RwLockReadGuard<'a, AccountIndex>,
+    trees: RwLockReadGuard<'a, Trees>,
+    pub history: RwLockReadGuard<'a, History>,
+    version: Version,
+    /// Whether the height lies below every undo log.
+    pub is_pinned: bool,
 }
 
-enum ViewSource<'a> {
-    Retained(&'a Version),
-    /// A height below every undo log.
-    Pinned(MappedRwLockReadGuard<'a, PinnedState>),
+/// A copy of a chunk, which can be hashed without the ledger's locks.
+pub(crate) struct UncheckedChunk {
+    chunk: StateChunk,
+    root: Hash,
+    damage: ReadError,
+}
+
+impl UncheckedChunk {
+    pub fn verify_root(self) -> Result<StateChunk, ReadError> {
+        if compute_chunk_root(&self.chunk.cells) == self.root { Ok(self.chunk) } else { Err(self.damage) }
+    }
 }
 
 impl Ledger {
-    pub(crate) fn find_view(&self, height: u64) -> Option<StateView<'_>> {
-        let source = match self.history.get_version(height) {
-            Some(version) => ViewSource::Retained(version),
-            None => {
-                let pins = self.history.pins.read();
-                let pin = RwLockReadGuard::try_map(pins, |pins| {
-                    pins.iter().find(|pin| pin.version.header.height == height)
-                });
-                ViewSource::Pinned(pin.ok()?)
-            }
-        };
-        Some(StateView { ledger: self, source })
-    }
-
     pub(crate) fn open_view(&self, height: u64) -> Result<StateView<'_>, ReadError> {
-        let view = self.find_view(height).ok_or(ReadError::HeightNotRetained { height })?;
-        if self.is_tree_stale && matches!(view.source, ViewSource::Retained(_)) {
+        let (state, account_index) = (self.state.read(), self.account_index.read());
+        let (trees, history) = (self.trees.read(), self.history.read());
+        let version = history.find_version(height).ok_or(ReadError::HeightNotRetained { height })?;
+        let is_pinned = history.get_version(height).is_none();
+        if self.is_tree_stale && !is_pinned {
             return Err(ReadError::Unverified { height });
         }
-        self.check_keys_intact().map(|()| view)
+        state.check_keys_intact(history.get_tip().header.height)?;
+        Ok(StateView { ledger: self, state, account_index, trees, history, version, is_pinned })
     }
 }
 
 impl StateView<'_> {
     pub fn get_version(&self) -> &Version {
-        match &self.source {
-            ViewSource::Retained(version) => version,
-            ViewSource::Pinned(pin) => &pin.version,
-        }
+        &self.version
+    }
+
+    fn find_pin(&self) -> Option<impl Deref<Target = PinnedState>> {
+        self.is_pinned.then(|| self.history.find_pin(self.get_height())).flatten()
     }
 
     fn get_height(&self) -> u64 {
@@ -67,34 +77,32 @@ impl StateView<'_> {
     /// Fails unless the tree levels below the chunk roots are available.
     pub fn check_provable(&self) -> Result<(), ReadError> {
         let height = self.get_height();
-        if self.ledger.history.is_provable(height) {
-            Ok(())
-        } else {
-            Err(ReadError::HeightNotRetained { height })
-        }
+        if self.history.is_provable(height) { Ok(()) } else { Err(ReadError::HeightNotRetained { height }) }
     }
 
     /// Returns the slots that may hold account `id`.
     pub fn find_candidates(&self, id: u64) -> impl Iterator<Item = u32> {
-        let (index, account_count) = (&self.ledger.state.account_index, self.get_version().account_count);
+        let (index, account_count) = (&self.account_index, self.get_version().account_count);
         index.find_candidates(index.compute_tag(id)).filter(move |slot| (*slot as usize) < account_count)
     }
 
-    /// Returns the undo logs of `table` that take the tip towards this height, newest first.
-    pub fn iter_undos(&self, table: TableId) -> impl Iterator<Item = &TableUndo> {
-        self.ledger.history.iter_undos_to(self.get_height()).filter_map(move |undo| undo.get_table(table))
+    /// Returns the cells of `table` that each later block overwrote, newest first.
+    pub fn iter_old_cells(&self, table: TableId) -> impl Iterator<Item = &IndexedValues<Cell>> {
+        let tip_height = self.history.get_tip().header.height;
+        let unsealed = self.state.unsealed_blocks.iter().rev().take_while(move |it| it.height > tip_height);
+        let sealed = self.history.iter_undos_to(self.get_height()).map(|undo| &undo.cells);
+        unsealed.map(|block| &block.old_cells).chain(sealed).map(move |cells| &cells[table as usize])
     }
 
     /// Fills `cells`, which are zero and lie within one chunk, from `first_index`. Nothing is checked.
     fn read_cells(&self, table: TableId, first_index: usize, cells: &mut [Cell]) {
-        let used_cells =
-            &self.ledger.state.tables.get_cells(table)[..self.get_version().get_cell_count(table)];
+        let used_cells = &self.state.tables.get_cells(table)[..self.get_version().get_cell_count(table)];
         let Some(source) = used_cells.get(first_index..).filter(|source| !source.is_empty()) else { return };
         let length = cells.len().min(source.len());
         let cells = &mut cells[..length];
         cells.copy_from_slice(&source[..length]);
-        self.iter_undos(table).for_each(|undo| undo.cells.restore_range(first_index, cells));
-        if let ViewSource::Pinned(pin) = &self.source {
+        self.iter_old_cells(table).for_each(|old_cells| old_cells.restore_range(first_index, cells));
+        if let Some(pin) = self.find_pin() {
             pin.tables[table as usize].old_cells[first_index / CHUNK_ACCOUNTS]
                 .restore_all(first_index, cells);
         }
@@ -102,7 +110,7 @@ impl StateView<'_> {
 
     /// Returns `N` nodes of `level` from `first_index`. Requires `check_provable`.
     pub fn read_nodes<const N: usize>(&self, table: TableId, level: usize, first_index: usize) -> [Hash; N] {
-        let tip_nodes = self.ledger.state.tables.get_level(table, level);
+        let tip_nodes = self.trees.get_level(table, level);
         let mut nodes =
             std::array::from_fn(|offset| tip_nodes.get(first_index + offset).copied().unwrap_or_default());
         self.restore_nodes(table, level, first_index, &mut nodes);
@@ -110,15 +118,18 @@ impl StateView<'_> {
     }
 
     fn restore_nodes(&self, table: TableId, level: usize, first_index: usize, nodes: &mut [Hash]) {
-        self.iter_undos(table).for_each(|undo| undo.nodes[level].restore_range(first_index, nodes));
+        let undos = self.history.iter_undos_to(self.get_height());
+        for old_nodes in undos.filter_map(|undo| undo.nodes[table as usize].as_ref()) {
+            old_nodes[level].restore_range(first_index, nodes);
+        }
     }
 
     fn read_chunk_roots(&self, table: TableId, first_index: usize, count: usize) -> Vec<Hash> {
         let range = first_index..first_index + count;
-        if let ViewSource::Pinned(pin) = &self.source {
+        if let Some(pin) = self.find_pin() {
             return pin.tables[table as usize].chunk_roots[range].to_vec();
         }
-        let mut roots = self.ledger.state.tables.get_level(table, CHUNK_LEVELS)[range].to_vec();
+        let mut roots = self.trees.get_level(table, CHUNK_LEVELS)[range].to_vec();
         self.restore_nodes(table, CHUNK_LEVELS, first_index, &mut roots);
         roots
     }
@@ -127,7 +138,7 @@ impl StateView<'_> {
         let version = self.get_version();
         let tables = TablesManifest {
             keys: version.keys.range,
-            key_run_roots: self.ledger.state.keys.list_run_roots(&version.keys),
+            key_run_roots: self.state.keys.list_run_roots(&version.keys),
             membership: version.registry.encode_membership(),
             ancestry: Ancestry::clone(&version.registry.ancestry),
             ..TablesManifest::default()
@@ -146,8 +157,8 @@ impl StateView<'_> {
         Ok(manifest)
     }
 
-    pub fn read_verified_chunk(&self, index: u32) -> Result<StateChunk, ReadError> {
-        let (version, keys) = (self.get_version(), &self.ledger.state.keys);
+    pub fn copy_chunk(&self, index: u32) -> Result<UncheckedChunk, ReadError> {
+        let (version, keys) = (self.get_version(), &self.state.keys);
         let (cells, root, part, number) = match ChunkId::from_index(index, &version.keys.range) {
             Some(ChunkId::Table(table, number))
                 if number * CHUNK_ACCOUNTS < version.get_cell_count(table) =>
@@ -166,8 +177,9 @@ impl StateView<'_> {
             ),
             _ => return Err(ReadError::UnknownChunk { height: self.get_height(), chunk_index: index }),
         };
-        self.check_intact(compute_chunk_root(&cells) == root, part, number * CHUNK_ACCOUNTS)?;
-        Ok(StateChunk { index, cells })
+        let (height, slot) = (self.get_height(), (number * CHUNK_ACCOUNTS) as u64);
+        let damage = ReadError::DamagedState { height, part, slot };
+        Ok(UncheckedChunk { chunk: StateChunk { index, cells }, root, damage })
     }
 
     /// Returns a zero cell past the end of `table`.
@@ -178,7 +190,7 @@ impl StateView<'_> {
         }
         if self.check_provable().is_err() {
             let chunk =
-                self.read_verified_chunk(ChunkId::Table(table, index / CHUNK_ACCOUNTS).get_index())?;
+                self.copy_chunk(ChunkId::Table(table, index / CHUNK_ACCOUNTS).get_index())?.verify_root()?;
             return Ok(chunk.cells[index % CHUNK_ACCOUNTS]);
         }
         let leaf_index = index / LEAF_ACCOUNTS;

@@ -3,7 +3,8 @@
 //! | Thread | Work |
 //! | --- | --- |
 //! | main | the consensus core, the control connections and receipts |
-//! | `executor` | execution and block building, helped by the `compute` pool |
+//! | `executor`, `apply`, `seal` | the stages of executing or building a block; `seal` hashes on the `compute` pool |
+//! | `signatures` | the signatures of proposed blocks, on the `verify` pool |
 //! | `journal` | appends and syncs |
 //! | `bulk` | large blocks and catch-up traffic |
 //! | `catch-up`, `serve` | state sync and backfill: downloading, and serving peers |

@@ -123,7 +123,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
     }
     let journal = Journal::start(&shared, store.writer)?;
-    let thread_pool = ledger_config.thread_pool.clone();
+    let thread_pool = create_thread_pool("verify", thread_count)?;
     let executor = Executor::new(shared.replica.clone(), thread_pool.clone());
     let executor = start_executor(&shared, executor, journal.clone())?;
     watch_accepted_losses(&shared, directory, name)?;
@@ -224,15 +224,18 @@ pub fn create_storage_config(config: &NodeConfig) -> StorageConfig {
     StorageConfig { retention, ..StorageConfig::default() }
 }
 
+fn create_thread_pool(name: &'static str, thread_count: usize) -> Result<Option<Arc<rayon::ThreadPool>>> {
+    let builder = rayon::ThreadPoolBuilder::new().thread_name(move |_| name.into());
+    let pool = (thread_count > 1).then(|| builder.num_threads(thread_count.min(MAX_COMPUTE_THREADS)).build());
+    Ok(pool.transpose()?.map(Arc::new))
+}
+
 fn create_ledger_config(thread_count: usize, data_directory: &Path) -> Result<LedgerConfig> {
     let run_store = KeyRunFile::create(data_directory)
         .with_context(|| format!("cannot create a temporary file in {}", data_directory.display()))?;
-    let builder = rayon::ThreadPoolBuilder::new().thread_name(|_| "compute".into());
-    let thread_pool =
-        (thread_count > 1).then(|| builder.num_threads(thread_count.min(MAX_COMPUTE_THREADS)).build());
     Ok(LedgerConfig {
         hash_seed: rand::random(),
-        thread_pool: thread_pool.transpose()?.map(Arc::new),
+        thread_pool: create_thread_pool("compute", thread_count)?,
         run_store: Some(Arc::new(run_store)),
         ..LedgerConfig::default()
     })

@@ -196,8 +196,7 @@ impl Shared {
             .is_some_and(|core| core.ready && core.certified_height <= head.height + MAX_RECENT_HEAD_LAG);
         board.head.record_height(head.height, now_us);
         // The core is ready for a moment before it learns of the failed load.
-        let usage =
-            self.replica.ledger.try_read().and_then(|ledger| Some(ledger.as_ref()?.get_capacity_usage()));
+        let usage = self.replica.try_read_ledger().map(|ledger| ledger.get_capacity_usage());
         board.state_load_error.take_if(|_| is_latest && usage.is_some());
         board.capacity_usage = usage.or(board.capacity_usage);
     }

@@ -1,36 +1,78 @@
-//! Executes the selected envelopes as a new block.
+//! The stages of `ExecutionRequest::Build`.
 
 use std::sync::Arc;
 
-use attestlog_types::{Block, Envelope, Hash};
+use attestlog_ledger::ExecutionError;
+use attestlog_types::{Block, BlockBody, Envelope, Hash};
 
-use crate::Executor;
+use crate::executor::Progress;
 use crate::selection::select_envelopes;
+use crate::{Executor, HashedEnvelope, Replica};
 
 pub(crate) struct BlockRequest {
-    pub parent_hash: Hash,
+    /// `None` for a child of the previous build.
+    pub parent_hash: Option<Hash>,
     pub timestamp_us: u64,
     pub max_operations: usize,
     pub quarantined_envelopes: Vec<Hash>,
     pub required_envelopes: Vec<Envelope>,
 }
 
+pub(crate) struct StagedBuild {
+    pub body: BlockBody,
+    included: Vec<Arc<HashedEnvelope>>,
+}
+
 impl Executor {
-    pub(crate) fn build_block(&mut self, request: &BlockRequest) -> Option<Arc<Block>> {
-        let replica = &self.replica;
-        let mut ledger_guard = replica.ledger.write();
-        let ledger = ledger_guard.as_mut()?;
-        ledger.rollback_to(request.parent_hash).ok()?;
-        let included = select_envelopes(replica, ledger, request, self.thread_pool.as_deref());
-        let envelopes: Vec<Envelope> = included.iter().map(|hashed| hashed.envelope.clone()).collect();
-        let built = ledger.build_block(request.parent_hash, request.timestamp_us, &envelopes, self.path);
-        drop(ledger_guard);
-        let block = built
-            .inspect_err(|error| self.record_damage(error))
-            .inspect_err(|error| tracing::error!(%error, "cannot build a block"))
-            .map(Arc::new)
-            .ok()?;
-        replica.record_built_block(block.clone(), &included);
-        Some(block)
+    pub(crate) fn prepare_build(
+        &mut self,
+        request: &BlockRequest,
+        wait_until_idle: impl Fn(),
+    ) -> Option<(StagedBuild, Progress)> {
+        let (replica, timestamp_us, previous_build) =
+            (&self.replica, request.timestamp_us, self.last_build.take());
+        // Unlike an execution, a build cannot be repeated if it is discarded. So it overtakes only other builds, whose
+        // failure is its own.
+        let ledger = match request.parent_hash {
+            Some(parent_hash) => {
+                wait_until_idle();
+                replica.read_ledger_at(parent_hash)?
+            }
+            None => {
+                let parent = previous_build?;
+                let read_ledger = || {
+                    replica.read_ledger_if(|it| {
+                        it.is_last_prepared(&parent) && it.can_prepare_body(timestamp_us)
+                    })
+                };
+                read_ledger().or_else(|| {
+                    wait_until_idle();
+                    read_ledger()
+                })?
+            }
+        };
+        let included = select_envelopes(replica, &ledger, request, self.thread_pool.as_deref());
+        let body = ledger.create_body(included.iter().map(|hashed| &hashed.envelope), timestamp_us);
+        let prepared = body
+            .and_then(|body| Ok((ledger.prepare_body(&body, timestamp_us, self.context.get_path())?, body)));
+        let (prepared, body) = prepared.inspect_err(|error| report_failed_build(replica, error)).ok()?;
+        self.last_build = Some(prepared.get_ticket().clone());
+        Some((StagedBuild { body, included }, Progress::Prepared(prepared)))
     }
+}
+
+impl StagedBuild {
+    pub fn seal_block(self, progress: Progress, replica: &Replica) -> Option<Arc<Block>> {
+        let block = progress.seal_with(replica, |ledger, applied| ledger.seal_body(applied, self.body));
+        let block = block.map(Arc::new).inspect_err(|error| {
+            report_failed_build(replica, error);
+            replica.ledger.write().iter_mut().for_each(|ledger| ledger.discard_unsealed_blocks());
+        });
+        block.ok().inspect(|block| replica.record_built_block(block.clone(), &self.included))
+    }
+}
+
+fn report_failed_build(replica: &Replica, error: &ExecutionError) {
+    tracing::error!(%error, "cannot build a block");
+    replica.record_execution_damage(error);
 }

@@ -1,22 +1,25 @@
-//! Runs the core's execution requests against the ledger.
+//! Runs the core's execution requests against the ledger, in three stages: prepare, apply and seal.
+//!
+//! `Executor::handle_request` runs them in series. `ExecutionPipeline` overlaps those of consecutive requests, and
+//! gives the same results.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 
-use attestlog_consensus::{
-    BuildParent, ExecutionOutcome, ExecutionRequest, ExecutionResult, ExecutionRoots, ExecutionTrace,
-    OverdueSearch,
-};
+use attestlog_consensus::{BuildParent, ExecutionOutcome, ExecutionRequest, ExecutionResult, OverdueSearch};
 use attestlog_ledger::{
-    ExecutionError, ExecutionPath, Ledger, ReadError, run_concurrently, verify_block_signatures,
+    AppliedBlock, BlockTicket, ExecutionError, ExecutionPath, Ledger, PreparedBlock, ReadError,
 };
-use attestlog_types::entry_tree::compute_entries_root;
-use attestlog_types::{Block, Hash, Role};
+use attestlog_types::{BlockBody, Hash};
+use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard, RwLockWriteGuard};
 use rayon::ThreadPool;
 
 use crate::Replica;
-use crate::admission::{check_envelope, find_admission_fault};
-use crate::builder::BlockRequest;
+use crate::admission::check_envelope;
+use crate::builder::{BlockRequest, StagedBuild};
 use crate::duplicate_filter::DuplicateFilter;
+use crate::verification::{SignatureJob, StagedExecution};
 
 /// States stay readable this long after they are final, so that peers can agree on one to download and a
 /// late dissent can still be traced.
@@ -26,52 +29,144 @@ const MAX_RETAINED_ENTRIES: u64 = 1 << 18;
 
 pub struct Executor {
     pub(crate) replica: Arc<Replica>,
+    /// Verifies signatures. If the ledger shared it, hashing would queue behind the signatures of later blocks.
     pub(crate) thread_pool: Option<Arc<ThreadPool>>,
-    /// Becomes `Plain` for good once the tuned path has been wrong.
-    pub(crate) path: ExecutionPath,
+    pub(crate) context: Arc<StageContext>,
+    /// Without it, signatures are verified during the preparation.
+    pub(crate) signature_jobs: Option<Sender<SignatureJob>>,
+    /// The block of `BuildParent::PreviousBuild`.
+    pub(crate) last_build: Option<BlockTicket>,
     pub(crate) duplicate_filter: DuplicateFilter,
     /// Gives the reviews between two searches their time and their quarantine.
     pub(crate) last_search: Option<OverdueSearch>,
-    last_built_hash: Option<Hash>,
+}
+
+/// What the stages share.
+pub(crate) struct StageContext {
+    pub replica: Arc<Replica>,
+    /// Set for good once the tuned path has been wrong.
+    uses_plain_path: AtomicBool,
+}
+
+impl StageContext {
+    pub fn get_path(&self) -> ExecutionPath {
+        if self.uses_plain_path.load(Ordering::Relaxed) { ExecutionPath::Plain } else { ExecutionPath::Tuned }
+    }
+
+    pub fn switch_to_plain_path(&self) {
+        self.uses_plain_path.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The last stage that a block has passed.
+pub(crate) enum Progress {
+    Prepared(PreparedBlock),
+    Applied(Box<AppliedBlock>),
+    Failed(ExecutionError),
+}
+
+impl Progress {
+    fn apply_block(self, replica: &Replica, body: &BlockBody) -> Self {
+        let Self::Prepared(prepared) = self else { return self };
+        let height = prepared.get_ticket().get_height();
+        let applied = replica.run_stage(height, |ledger| ledger.apply_block(prepared, body));
+        applied.map(Box::new).map_or_else(Self::Failed, Self::Applied)
+    }
+
+    pub fn seal_with<T>(
+        self,
+        replica: &Replica,
+        seal: impl FnOnce(&Ledger, AppliedBlock) -> Result<T, ExecutionError>,
+    ) -> Result<T, ExecutionError> {
+        match self {
+            Self::Prepared(_) => panic!("`StagedRequest::apply_block` must precede `seal_block`"),
+            Self::Applied(applied) => {
+                replica.run_stage(applied.get_height(), |ledger| seal(ledger, *applied))
+            }
+            Self::Failed(error) => Err(error),
+        }
+    }
+}
+
+enum Work {
+    Execute(StagedExecution, Progress),
+    Build(StagedBuild, Progress),
+    Done(ExecutionResult),
+}
+
+/// A request between two stages. Requests must pass each stage in the order in which they were prepared.
+pub(crate) struct StagedRequest {
+    context: Arc<StageContext>,
+    work: Work,
+}
+
+impl StagedRequest {
+    pub fn count_entries(&self) -> usize {
+        match &self.work {
+            Work::Execute(execution, _) => execution.block.get_results().len(),
+            Work::Build(build, _) => build.body.get_operations().len(),
+            Work::Done(_) => 0,
+        }
+    }
+
+    pub fn apply_block(self) -> Self {
+        let replica = &self.context.replica;
+        let work = match self.work {
+            Work::Execute(execution, progress) => {
+                let progress = progress.apply_block(replica, execution.block.get_body());
+                Work::Execute(execution, progress)
+            }
+            Work::Build(build, progress) => {
+                let progress = progress.apply_block(replica, &build.body);
+                Work::Build(build, progress)
+            }
+            work @ Work::Done(_) => work,
+        };
+        Self { work, ..self }
+    }
+
+    pub fn seal_block(self) -> ExecutionResult {
+        match self.work {
+            Work::Execute(execution, progress) => {
+                ExecutionResult::Executed(execution.seal_block(progress, &self.context))
+            }
+            Work::Build(build, progress) => {
+                ExecutionResult::Built(build.seal_block(progress, &self.context.replica))
+            }
+            Work::Done(result) => result,
+        }
+    }
 }
 
 impl Executor {
     pub fn new(replica: Arc<Replica>, thread_pool: Option<Arc<ThreadPool>>) -> Self {
         Self {
+            context: Arc::new(StageContext { replica: replica.clone(), uses_plain_path: false.into() }),
             replica,
             thread_pool,
-            path: ExecutionPath::Tuned,
+            signature_jobs: None,
+            last_build: None,
             duplicate_filter: DuplicateFilter::new(),
             last_search: None,
-            last_built_hash: None,
         }
     }
 
     pub fn handle_request(&mut self, request: ExecutionRequest) -> ExecutionResult {
-        match request {
+        self.prepare_request(request, || ()).apply_block().seal_block()
+    }
+
+    /// `wait_until_idle` returns once every earlier request is sealed.
+    pub(crate) fn prepare_request(
+        &mut self,
+        request: ExecutionRequest,
+        wait_until_idle: impl Fn(),
+    ) -> StagedRequest {
+        let work = match request {
             ExecutionRequest::Execute { block, check_signatures, check_admission } => {
-                let outcome = match check_admission.then(|| self.find_admission_fault(&block)).flatten() {
-                    Some(reason) => ExecutionOutcome::Invalid { reason },
-                    None => self
-                        .execute_block(&block, check_signatures)
-                        .inspect_err(|error| self.record_damage(error))
-                        .unwrap_or_else(classify_error),
-                };
-                if self.replica.role == Role::Sequencer
-                    && matches!(
-                        outcome,
-                        ExecutionOutcome::Matched | ExecutionOutcome::MatchedOnPlainPath { .. }
-                    )
-                {
-                    self.replica.record_executed_block(block);
+                match self.prepare_execution(block, (check_signatures, check_admission), wait_until_idle) {
+                    Some((execution, progress)) => Work::Execute(execution, progress),
+                    None => Work::Done(ExecutionResult::Executed(ExecutionOutcome::ParentUnavailable)),
                 }
-                ExecutionResult::Executed(outcome)
-            }
-            ExecutionRequest::Load { height, block_hash } => {
-                let block = self.replica.chain.get_reader().read_unfinalized_block(height, block_hash);
-                let block = block
-                    .inspect_err(|error| tracing::warn!(%error, height, "cannot read an attested block"));
-                ExecutionResult::Loaded(block.ok().flatten())
             }
             ExecutionRequest::Build {
                 parent,
@@ -82,135 +177,86 @@ impl Executor {
                 use_plain_path,
             } => {
                 if use_plain_path {
-                    self.path = ExecutionPath::Plain;
+                    self.context.switch_to_plain_path();
                 }
-                let parent_hash = match (parent, self.last_built_hash.take()) {
-                    (BuildParent::Block(hash), _) | (BuildParent::PreviousBuild, Some(hash)) => hash,
-                    (BuildParent::PreviousBuild, None) => return ExecutionResult::Built(None),
-                };
                 let request = BlockRequest {
-                    parent_hash,
+                    parent_hash: if let BuildParent::Block(hash) = parent { Some(hash) } else { None },
                     timestamp_us,
                     max_operations,
                     quarantined_envelopes,
                     required_envelopes,
                 };
-                let block = self.build_block(&request);
-                self.last_built_hash = block.as_ref().map(|block| block.get_hash());
-                ExecutionResult::Built(block)
+                match self.prepare_build(&request, wait_until_idle) {
+                    Some((build, progress)) => Work::Build(build, progress),
+                    None => Work::Done(ExecutionResult::Built(None)),
+                }
+            }
+            ExecutionRequest::Load { height, block_hash } => {
+                let block = self.replica.chain.get_reader().read_unfinalized_block(height, block_hash);
+                let block = block
+                    .inspect_err(|error| tracing::warn!(%error, height, "cannot read an attested block"));
+                Work::Done(ExecutionResult::Loaded(block.ok().flatten()))
             }
             ExecutionRequest::CheckEnvelope { envelope, timestamps_us } => {
                 let state = check_envelope(&self.replica, &envelope, &timestamps_us);
-                ExecutionResult::Checked(envelope, state)
+                Work::Done(ExecutionResult::Checked(envelope, state))
             }
             ExecutionRequest::FindOverdueEnvelope(search) => {
-                ExecutionResult::FoundOverdue(self.find_overdue_envelope(search))
+                Work::Done(ExecutionResult::FoundOverdue(self.find_overdue_envelope(search)))
             }
             ExecutionRequest::Trace { block } => {
-                let ledger = self.replica.ledger.read();
-                ExecutionResult::Traced(
-                    ledger.as_ref().and_then(|ledger| trace_block(ledger, &block, ExecutionPath::Plain).ok()),
-                )
+                wait_until_idle();
+                Work::Done(ExecutionResult::Traced(self.replica.trace_on_plain_path(&block)))
             }
-        }
+        };
+        StagedRequest { context: self.context.clone(), work }
     }
 
-    /// Makes `height` irreversible and frees what no reader needs. Call it after `Replica::publish_blocks`,
-    /// in order with the execution requests.
+    /// Makes `height` irreversible and frees what no reader needs. Call it after `Replica::publish_blocks`, for a
+    /// block whose result has been returned.
     pub fn finalize_height(&mut self, height: u64) {
         let sealed_until_us = self.replica.chain.get_reader().get_sealed_until().timestamp_us;
-        let mut ledger = self.replica.ledger.write();
-        let Some(ledger) = ledger.as_mut() else { return };
+        let ledger = self.replica.ledger.read();
+        let Some(ledger) = ledger.as_ref() else { return };
         ledger.finalize(height);
         ledger.release_history(find_oldest_needed_height(ledger));
         // An id is in the index of a sealed segment once every block that could hold it is sealed.
         ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());
     }
+}
+
+impl Replica {
+    pub(crate) fn read_ledger_if(
+        &self,
+        condition: impl FnOnce(&Ledger) -> bool,
+    ) -> Option<MappedRwLockReadGuard<'_, Ledger>> {
+        RwLockReadGuard::try_map(self.ledger.read(), |ledger| ledger.as_ref().filter(|it| condition(it))).ok()
+    }
+
+    /// Rolls the ledger back to the block `hash`. No request may be under way.
+    pub(crate) fn read_ledger_at(&self, hash: Hash) -> Option<MappedRwLockReadGuard<'_, Ledger>> {
+        self.read_ledger_if(|ledger| ledger.is_idle_at(hash)).or_else(|| {
+            let mut ledger = self.ledger.write();
+            ledger.as_mut()?.rollback_to(hash).ok()?;
+            RwLockReadGuard::try_map(RwLockWriteGuard::downgrade(ledger), Option::as_ref).ok()
+        })
+    }
+
+    /// A state sync can take the ledger between two stages of the block at `height`.
+    fn run_stage<T>(
+        &self,
+        height: u64,
+        stage: impl FnOnce(&Ledger) -> Result<T, ExecutionError>,
+    ) -> Result<T, ExecutionError> {
+        self.ledger.read().as_ref().map_or(Err(ExecutionError::Discarded { height }), stage)
+    }
 
     /// Starts a repair if execution could not read the state.
-    pub(crate) fn record_damage(&self, error: &ExecutionError) {
+    pub(crate) fn record_execution_damage(&self, error: &ExecutionError) {
         if let ExecutionError::Unreadable(error @ ReadError::DamagedState { .. }) = error {
-            self.replica.record_damage(error);
+            self.record_damage(error);
         }
     }
-
-    /// Leaves it to the execution to report a missing parent.
-    fn find_admission_fault(&self, block: &Block) -> Option<String> {
-        let mut ledger = self.replica.ledger.write();
-        let ledger = ledger.as_mut()?;
-        ledger.rollback_to(block.get_header().parent_hash).ok()?;
-        find_admission_fault(ledger, block)
-    }
-
-    fn execute_block(
-        &mut self,
-        block: &Block,
-        check_signatures: bool,
-    ) -> Result<ExecutionOutcome, ExecutionError> {
-        let Replica { genesis, ledger, .. } = &*self.replica;
-        let parent_hash = block.get_header().parent_hash;
-        let signers = ledger.read().as_ref().map(|ledger| ledger.get_parent_signers(parent_hash));
-        let Some(signers) = signers.transpose()? else { return Ok(ExecutionOutcome::ParentUnavailable) };
-        let execute = || ledger.write().as_mut().map(|ledger| try_execution(ledger, block, self.path));
-        let verify = || verify_block_signatures(genesis, &signers, block, self.thread_pool.as_deref());
-        let (has_matched, signature_verdict) = if check_signatures {
-            run_concurrently(self.thread_pool.as_deref(), block.get_results().len(), execute, verify)
-        } else {
-            (execute(), Ok(()))
-        };
-        if has_matched == Some(Ok(true)) && signature_verdict.is_ok() {
-            return Ok(ExecutionOutcome::Matched);
-        }
-
-        let mut ledger = ledger.write();
-        let Some((ledger, has_matched)) = ledger.as_mut().zip(has_matched) else {
-            return Ok(ExecutionOutcome::ParentUnavailable);
-        };
-        ledger.rollback_to(parent_hash)?;
-        signature_verdict.and(has_matched)?;
-        let plain_trace = trace_block(ledger, block, ExecutionPath::Plain)?;
-        if self.path == ExecutionPath::Plain {
-            return Ok(ExecutionOutcome::Mismatched(plain_trace));
-        }
-        let tuned_trace = trace_block(ledger, block, ExecutionPath::Tuned)?;
-        if !try_execution(ledger, block, ExecutionPath::Plain)? {
-            return Ok(ExecutionOutcome::Mismatched(plain_trace));
-        }
-        self.path = ExecutionPath::Plain;
-        Ok(ExecutionOutcome::MatchedOnPlainPath { tuned_trace, plain_trace })
-    }
-}
-
-/// Returns whether execution matched the header of a valid block.
-fn try_execution(ledger: &mut Ledger, block: &Block, path: ExecutionPath) -> Result<bool, ExecutionError> {
-    match ledger.execute_block(block, path) {
-        Err(error) if error.is_divergence() => Ok(false),
-        result => result.map(|()| true),
-    }
-}
-
-fn classify_error(error: ExecutionError) -> ExecutionOutcome {
-    match error {
-        ExecutionError::UnknownParent { .. } | ExecutionError::Unreadable(_) => {
-            ExecutionOutcome::ParentUnavailable
-        }
-        error => ExecutionOutcome::Invalid { reason: error.to_string() },
-    }
-}
-
-fn trace_block(
-    ledger: &Ledger,
-    block: &Block,
-    path: ExecutionPath,
-) -> Result<ExecutionTrace, ExecutionError> {
-    let trace = ledger.trace_block(block, path)?;
-    let entries = block.get_body().iter_entries(&trace.results, &trace.effects, 0..trace.results.len());
-    let roots = ExecutionRoots {
-        entries_root: compute_entries_root(entries),
-        delta_hash: trace.delta_hash,
-        state_root: trace.state_root,
-    };
-    Ok(ExecutionTrace { roots, entry_digests: trace.entry_digests })
 }
 
 fn find_oldest_needed_height(ledger: &Ledger) -> u64 {

@@ -11,6 +11,7 @@ mod executor;
 mod facts;
 mod intake;
 mod lookup;
+mod pipeline;
 mod queries;
 mod recovery;
 mod renewal;
@@ -18,6 +19,7 @@ mod replica;
 mod selection;
 mod snapshots;
 mod trace;
+mod verification;
 
 pub use chain::FinalChain;
 pub use executor::Executor;
@@ -25,6 +27,7 @@ pub use intake::{
     ClientId, ClientSink, HashedEnvelope, Intake, IntakeLimits, IntakeStatistics, IntakeStep, StreamMessage,
     StreamPosition, TokenId,
 };
+pub use pipeline::ExecutionPipeline;
 pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;

@@ -138,7 +138,7 @@ impl Replica {
         Ok(QueryReply { height: head.height, answer })
     }
 
-    /// Runs `read` with the published head. Holding the ledger's lock keeps that height retained.
+    /// Runs `read` with the published head. That height stays retained for `RETAINED_STATE_US`.
     pub(crate) fn read_ledger<T>(
         &self,
         read: impl FnOnce(&Ledger, &Header) -> Result<T, ReadError>,

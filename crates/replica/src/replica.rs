@@ -12,7 +12,7 @@ use attestlog_types::record::RecoveredState;
 use attestlog_types::{
     Block, Certificate, Committee, FinalityProof, Genesis, Membership, NodeIndex, Role, Vote,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 
 use crate::intake::{IntakeEvents, SharedStreams};
 use crate::{FinalChain, Intake, IntakeLimits, Requester, TraceHook};
@@ -24,7 +24,8 @@ pub struct Replica {
     /// It never changes. The role in the current epoch is in `get_committee`.
     pub role: Role,
     membership: RwLock<Arc<Membership>>,
-    /// `None` while the state is being loaded or downloaded. Its final height never exceeds `chain`'s.
+    /// `None` while the state is being loaded or downloaded. Its final height never exceeds `chain`'s. The stages
+    /// of execution hold it for reading, and only rollbacks for writing.
     pub ledger: RwLock<Option<Ledger>>,
     pub chain: FinalChain,
     /// Only a sequencer uses these three.
@@ -101,6 +102,12 @@ impl Replica {
     /// Publishes `Core::get_commit_height`.
     pub fn set_commit_height(&self, height: Option<u64>) {
         *self.commit_height.lock() = height;
+    }
+
+    /// Returns the ledger, unless there is none or a read of its state would wait.
+    pub fn try_read_ledger(&self) -> Option<MappedRwLockReadGuard<'_, Ledger>> {
+        let ledger = self.ledger.try_read()?;
+        RwLockReadGuard::try_map(ledger, |it| it.as_ref().filter(|ledger| !ledger.is_write_locked())).ok()
     }
 
     /// Removes the ledger for a state sync, and ends the downloads of its states.

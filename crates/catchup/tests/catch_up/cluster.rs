@@ -88,7 +88,7 @@ impl Cluster {
 
     /// Each block also repeats a transfer of the block 10 heights below, which only the id window rejects.
     pub fn produce_block(&mut self) {
-        let parent = *self.sequencer_ledger.get_tip();
+        let parent = self.sequencer_ledger.get_tip();
         let timestamp_us = parent.timestamp_us + BLOCK_INTERVAL_US;
         let create_transfer = |chunk_index: u64| {
             let (id, debit) = (

@@ -84,7 +84,7 @@ pub fn write_log(directory: &ClusterDirectory, shape: &LogShape) -> Result<Vec<R
     }
     store.maintenance.seal_all()?;
     let manifest = ledger.read_manifest(shape.block_count)?;
-    let mut snapshot = store.snapshots.begin(*ledger.get_tip(), manifest.clone())?;
+    let mut snapshot = store.snapshots.begin(ledger.get_tip(), manifest.clone())?;
     for index in manifest.list_chunk_indexes() {
         snapshot.add_chunk(&ledger.read_chunk(shape.block_count, index)?)?;
     }

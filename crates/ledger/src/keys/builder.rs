@@ -2,14 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use attestlog_types::Hash;
 use attestlog_types::manifest::{KeyRange, RUN_KEYS, TablesManifest};
 use attestlog_types::state::compute_chunk_root;
 use attestlog_types::tables::{Cell, KeyRecord};
 
-use super::{KeyFilter, KeyQueue, PAGE_KEYS, RUN_PAGES, Run, RunStore, Tail};
+use super::{FullRuns, KeyFilter, KeyQueue, PAGE_KEYS, RUN_PAGES, Run};
 use crate::keyed_hash::KeyedHasher;
 use crate::{LedgerConfig, map_in_pool};
 
@@ -41,7 +40,6 @@ pub(crate) struct KeyQueueBuilder {
     /// The number, root and cells of the last run, if it is not full.
     partial_run: Option<(u64, Hash, Vec<Cell>)>,
     filter: KeyFilter,
-    store: Option<Arc<dyn RunStore>>,
 }
 
 impl KeyQueueBuilder {
@@ -51,14 +49,14 @@ impl KeyQueueBuilder {
             full_runs: BTreeMap::new(),
             partial_run: None,
             filter: KeyFilter::new(KeyedHasher::new(config.hash_seed)),
-            store: config.run_store.clone(),
         }
     }
 
     /// Keeps the runs of `queue` that are intact and that `manifest` has, and builds their filter again.
-    pub fn from_queue(queue: KeyQueue, manifest: &TablesManifest, config: &LedgerConfig) -> Self {
-        let tail_run = queue.get_tail_run();
-        let KeyQueue { first_run, runs, tail, filter, .. } = queue;
+    pub fn from_queue(mut queue: KeyQueue, manifest: &TablesManifest, config: &LedgerConfig) -> Self {
+        queue.trim_tail();
+        let KeyQueue { full_runs, tail_run, tail, filter, .. } = queue;
+        let FullRuns { first_run, runs } = std::mem::take(&mut *full_runs.write());
         drop(filter);
         let mut builder = Self::new(config);
         builder.retarget(manifest);
@@ -75,9 +73,9 @@ impl KeyQueueBuilder {
                 builder.add_run(number, &cells, PreparedRun { root: run.root, full_run: Some(run) });
             }
         }
-        let last_run = PreparedRun::new(tail.get_cells(), config);
+        let last_run = PreparedRun::new(&tail, config);
         if has_run(manifest, tail_run, &last_run.root) {
-            builder.add_run(tail_run, tail.get_cells(), last_run);
+            builder.add_run(tail_run, &tail, last_run);
         }
         builder
     }
@@ -120,13 +118,14 @@ impl KeyQueueBuilder {
 
     /// Every run must have been added.
     pub fn finish(self) -> KeyQueue {
+        let (first_run, runs) = (self.range.get_runs().start, self.full_runs.into_values().collect());
+        let full_runs = FullRuns { first_run, runs };
         KeyQueue {
-            first_run: self.range.get_runs().start,
-            runs: self.full_runs.into_values().collect(),
-            tail: Tail::new(self.partial_run.map(|(_, _, cells)| cells).unwrap_or_default()),
+            first_run,
+            tail_run: full_runs.get_end(),
+            full_runs: std::sync::Arc::new(full_runs.into()),
+            tail: self.partial_run.map(|(_, _, cells)| cells).unwrap_or_default(),
             filter: self.filter,
-            store: self.store,
-            full_runs_hash: None,
             front_page: Default::default(),
             is_damaged: Default::default(),
         }

@@ -5,10 +5,9 @@
 
 mod builder;
 mod filter;
+mod hasher;
 mod run;
-mod tail;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,14 +16,15 @@ use attestlog_types::Hash;
 use attestlog_types::manifest::{KeyRange, RUN_KEYS, hash_key_runs};
 use attestlog_types::state::compute_chunk_root;
 use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 pub(crate) use builder::{KeyQueueBuilder, PreparedRun};
 use filter::KeyFilter;
 pub(crate) use filter::reserve_filter;
+pub(crate) use hasher::KeyHasher;
+pub(crate) use run::FullRuns;
 use run::{PAGE_KEYS, RUN_PAGES, Run};
 pub use run::{RunBytes, RunStore};
-use tail::Tail;
 
 /// The queue at one height.
 #[derive(Clone, Copy, Default)]
@@ -35,14 +35,15 @@ pub(crate) struct KeyVersion {
 }
 
 pub(crate) struct KeyQueue {
-    /// The number of `runs[0]`, or of the tail's run.
+    /// `KeyHasher` appends to them while later blocks are applied.
+    full_runs: Arc<RwLock<FullRuns>>,
+    /// At most the number of the first of `full_runs`.
     first_run: u64,
-    runs: VecDeque<Run>,
-    tail: Tail,
+    /// The number of the run with which `tail` begins.
+    tail_run: u64,
+    /// The last keys. It holds those of a full run too, until `trim_tail` finds that run in `full_runs`.
+    tail: Vec<Cell>,
     filter: KeyFilter,
-    store: Option<Arc<dyn RunStore>>,
-    /// The numbers of the full runs that were hashed last, and their hash.
-    full_runs_hash: Option<(Range<u64>, Hash)>,
     /// The number and the cells of the full run's page that `list_due_keys` read last, because every block looks at it.
     front_page: Mutex<Option<(u64, Vec<Cell>)>>,
     /// Set for good once a run could not be read. Results since then are void.
@@ -54,27 +55,23 @@ impl KeyQueue {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    fn get_tail_run(&self) -> u64 {
-        self.first_run + self.runs.len() as u64
+    pub fn get_full_runs(&self) -> &Arc<RwLock<FullRuns>> {
+        &self.full_runs
     }
 
     fn get_end(&self) -> u64 {
-        self.get_tail_run() * RUN_KEYS + self.tail.get_cells().len() as u64
-    }
-
-    fn get_run(&self, run: u64) -> Option<&Run> {
-        self.runs.get((run - self.first_run) as usize)
+        self.tail_run * RUN_KEYS + self.tail.len() as u64
     }
 
     /// Returns the cells of consecutive `pages` of one run. Zero cells stand in for unreadable ones.
     fn read_pages(&self, pages: Range<u64>) -> Vec<Cell> {
         let cell_count = ((pages.end - pages.start) * PAGE_KEYS) as usize;
-        let Some(run) = self.get_run(pages.start / RUN_PAGES) else {
-            let cells =
-                &self.tail.get_cells()[(pages.start * PAGE_KEYS - self.get_tail_run() * RUN_KEYS) as usize..];
+        if let Some(offset) = (pages.start * PAGE_KEYS).checked_sub(self.tail_run * RUN_KEYS) {
+            let cells = &self.tail[offset as usize..];
             return cells[..cell_count.min(cells.len())].to_vec();
-        };
-        let first_page = (pages.start % RUN_PAGES) as usize;
+        }
+        let (first_page, full_runs) = ((pages.start % RUN_PAGES) as usize, self.full_runs.read());
+        let run = full_runs.get_run(pages.start / RUN_PAGES);
         run.read_pages(first_page..first_page + (pages.end - pages.start) as usize).unwrap_or_else(|| {
             self.is_damaged.store(true, Ordering::Relaxed);
             vec![Cell::ZERO; cell_count]
@@ -97,8 +94,8 @@ impl KeyQueue {
     /// Starts the reads from disk that `find_key` needs.
     pub fn prefetch_pages(&self, fingerprint: &KeyFingerprint, range: &KeyRange) {
         for page in self.filter.find_pages(fingerprint, &get_pages(range)) {
-            if let Some(run) = self.get_run(page / RUN_PAGES) {
-                run.prefetch_page((page % RUN_PAGES) as usize);
+            if page / RUN_PAGES < self.tail_run {
+                self.full_runs.read().get_run(page / RUN_PAGES).prefetch_page((page % RUN_PAGES) as usize);
             }
         }
     }
@@ -125,7 +122,7 @@ impl KeyQueue {
         let (mut due_keys, mut front_page) = (Vec::new(), self.front_page.lock());
         for page in get_pages(range) {
             let (_, cells) = match &mut *front_page {
-                Some(cached) if cached.0 == page && page / RUN_PAGES < self.get_tail_run() => cached,
+                Some(cached) if cached.0 == page && page / RUN_PAGES < self.tail_run => cached,
                 front_page => front_page.insert((page, self.read_pages(page..page + 1))),
             };
             for key in iter_keys(page, cells, range) {
@@ -141,41 +138,34 @@ impl KeyQueue {
     pub fn push_key(&mut self, key: KeyRecord) {
         let page = self.get_end() / PAGE_KEYS;
         self.filter.insert_key(&key.fingerprint, page, &(self.first_run * RUN_PAGES..page + 1));
-        self.tail.push_cell(zerocopy::transmute!(key));
+        self.tail.push(zerocopy::transmute!(key));
     }
 
-    /// Ends a block after which the queue has `range`. Returns its version and `keys_hash`.
-    pub fn commit_keys(&mut self, range: KeyRange) -> (KeyVersion, Hash) {
-        if range.end == 0 {
-            return Default::default();
-        }
-        while let Some((cells, root)) = self.tail.take_full_run() {
-            self.runs.push_back(Run::new(&cells, root, self.store.as_deref()));
+    /// Returns the keys from the number `first` on, which have been pushed since `trim_tail`.
+    pub fn copy_keys_from(&self, first: u64) -> Vec<Cell> {
+        self.tail[(first - self.tail_run * RUN_KEYS) as usize..].to_vec()
+    }
+
+    /// Frees the keys in the tail that `full_runs` has.
+    pub fn trim_tail(&mut self) {
+        let full_runs = self.full_runs.read();
+        self.first_run = full_runs.first_run;
+        if self.tail_run < full_runs.get_end() {
+            self.tail.drain(..((full_runs.get_end() - self.tail_run) * RUN_KEYS) as usize);
+            self.tail_run = full_runs.get_end();
             *self.front_page.get_mut() = None;
         }
-        let version = KeyVersion { range, partial_run_root: self.tail.compute_root() };
-        let full_runs = get_full_runs(&range);
-        let full_runs_hash = match &self.full_runs_hash {
-            Some((runs, hash)) if *runs == full_runs => *hash,
-            _ => hash_key_runs(&self.list_roots(full_runs.clone())),
-        };
-        self.full_runs_hash = Some((full_runs, full_runs_hash));
-        (version, range.compute_hash(&full_runs_hash, &version.partial_run_root))
     }
 
-    /// Returns what `commit_keys` would for `range`, if `added_keys` were its last keys instead of the queue's.
+    /// Returns what `KeyHasher::commit_keys` would for `range`, if `added_keys` were its last keys instead of the queue's.
     pub fn compute_overlay_hash(&self, range: &KeyRange, added_keys: &[KeyRecord]) -> Hash {
         let parent = KeyRange { first: range.first, end: range.end - added_keys.len() as u64 };
-        let mut roots = self.list_roots(get_full_runs(&parent));
+        let mut roots = self.full_runs.read().list_roots(get_full_runs(&parent));
         let mut cells = self.read_run(parent.end / RUN_KEYS, &parent);
         cells.extend(added_keys.iter().map(|key| -> Cell { zerocopy::transmute!(*key) }));
         let (full_runs, partial_run) = cells.as_chunks::<{ RUN_KEYS as usize }>();
         roots.extend(full_runs.iter().map(|cells| compute_chunk_root(cells)));
         range.compute_hash(&hash_key_runs(&roots), &compute_chunk_root(partial_run))
-    }
-
-    fn list_roots(&self, full_runs: Range<u64>) -> Vec<Hash> {
-        full_runs.map(|run| self.runs[(run - self.first_run) as usize].root).collect()
     }
 
     /// Returns the root of each run of `version`.
@@ -184,27 +174,19 @@ impl KeyQueue {
     }
 
     pub fn get_run_root(&self, run: u64, version: &KeyVersion) -> Hash {
-        let full_run = self.get_run(run).filter(|_| get_full_runs(&version.range).contains(&run));
-        full_run.map_or(version.partial_run_root, |run| run.root)
+        let is_full = get_full_runs(&version.range).contains(&run);
+        if is_full { self.full_runs.read().get_run(run).root } else { version.partial_run_root }
     }
 
-    /// Removes the keys from the number `end` on.
+    /// Removes the keys from the number `end` on. The `KeyHasher` must then be created again.
     pub fn truncate(&mut self, end: u64) {
         let run = end / RUN_KEYS;
-        if run < self.get_tail_run() {
-            self.tail = Tail::new(self.read_pages(run * RUN_PAGES..(run + 1) * RUN_PAGES));
-            self.runs.truncate((run - self.first_run) as usize);
-            self.full_runs_hash = None;
+        if run < self.tail_run {
+            (self.tail, self.tail_run) = (self.read_pages(run * RUN_PAGES..(run + 1) * RUN_PAGES), run);
         }
-        self.tail.truncate((end % RUN_KEYS) as usize);
+        self.full_runs.write().truncate(run);
+        self.tail.truncate((end - self.tail_run * RUN_KEYS) as usize);
         *self.front_page.get_mut() = None;
-    }
-
-    /// Frees the runs whose keys all have a number below `first`.
-    pub fn release_below(&mut self, first: u64) {
-        while self.first_run < first / RUN_KEYS && self.runs.pop_front().is_some() {
-            self.first_run += 1;
-        }
     }
 
     pub fn get_filter_bytes(&self) -> usize {

@@ -1,5 +1,6 @@
 //! A full run of keys: immutable, compactly encoded in pages, and usually on disk.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
@@ -86,5 +87,39 @@ impl Run {
 
     pub fn read_cells(&self) -> Option<Vec<Cell>> {
         self.read_pages(0..RUN_PAGES as usize)
+    }
+}
+
+/// Consecutive runs.
+#[derive(Default)]
+pub(crate) struct FullRuns {
+    /// The number of `runs[0]`.
+    pub(super) first_run: u64,
+    pub(super) runs: VecDeque<Run>,
+}
+
+impl FullRuns {
+    pub(super) fn get_end(&self) -> u64 {
+        self.first_run + self.runs.len() as u64
+    }
+
+    pub(super) fn get_run(&self, number: u64) -> &Run {
+        &self.runs[(number - self.first_run) as usize]
+    }
+
+    pub(super) fn list_roots(&self, numbers: Range<u64>) -> Vec<Hash> {
+        numbers.map(|number| self.get_run(number).root).collect()
+    }
+
+    /// Removes the runs from the number `end` on.
+    pub(super) fn truncate(&mut self, end: u64) {
+        self.runs.truncate((end - self.first_run) as usize);
+    }
+
+    /// Frees the runs whose keys all have a number below `first_key`.
+    pub fn release_below(&mut self, first_key: u64) {
+        while self.first_run < first_key / RUN_KEYS && self.runs.pop_front().is_some() {
+            self.first_run += 1;
+        }
     }
 }

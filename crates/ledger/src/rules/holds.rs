@@ -1,11 +1,10 @@
 //! Holds: opening, capture, void and expiry.
 
 use attestlog_types::tables::{Hold, Resource, TableId};
-use attestlog_types::{Action, Domain, Effect, MAX_BLOCK_EXPIRIES, Operation, ResultCode, TransferId};
+use attestlog_types::{Action, Domain, Effect, Hash, MAX_BLOCK_EXPIRIES, Operation, ResultCode, TransferId};
 
 use super::payments::{Party, check_debit_permission, check_not_frozen, check_room};
 use super::{Interpreter, Request, require};
-use crate::history::Version;
 use crate::store::StateStore;
 
 const EXPIRY_DOMAIN: Domain = Domain::new("attestlog/2/expiry");
@@ -13,19 +12,27 @@ const EXPIRY_DOMAIN: Domain = Domain::new("attestlog/2/expiry");
 /// blocks are frequent or not, and the work of a block stays a small part of its interval.
 const EXPIRY_INTERVAL_US: u64 = 9;
 
-pub(crate) fn list_expiring_slots(store: &impl StateStore, parent: &Version, timestamp_us: u64) -> Vec<u32> {
-    let max_count = timestamp_us.saturating_sub(parent.header.timestamp_us).div_ceil(EXPIRY_INTERVAL_US);
-    store.list_due_holds(timestamp_us / 1000, max_count.min(MAX_BLOCK_EXPIRIES as u64) as usize)
+/// With the parent's state, it determines the expiries of a block.
+#[derive(Clone, Copy)]
+pub(crate) struct ExpiryClock {
+    pub parent_hash: Hash,
+    pub parent_timestamp_us: u64,
+    pub timestamp_us: u64,
 }
 
-/// Returns the entries with which a child of `parent` must begin. `store` has the state of `parent`.
-pub(crate) fn list_expiries(store: &impl StateStore, parent: &Version, timestamp_us: u64) -> Vec<Operation> {
-    let (time_ms, slots) = (timestamp_us / 1000, list_expiring_slots(store, parent, timestamp_us));
+pub(crate) fn list_expiring_slots(store: &impl StateStore, clock: &ExpiryClock) -> Vec<u32> {
+    let max_count = clock.timestamp_us.saturating_sub(clock.parent_timestamp_us).div_ceil(EXPIRY_INTERVAL_US);
+    store.list_due_holds(clock.timestamp_us / 1000, max_count.min(MAX_BLOCK_EXPIRIES as u64) as usize)
+}
+
+/// Returns the entries with which a block must begin. `store` has the state of its parent.
+pub(crate) fn list_expiries(store: &impl StateStore, clock: &ExpiryClock) -> Vec<Operation> {
+    let (time_ms, slots) = (clock.timestamp_us / 1000, list_expiring_slots(store, clock));
     // Reading all records before hashing any lets their cache misses overlap.
     let holds: Vec<Hold> = slots.into_iter().map(|slot| store.read_record(slot)).collect();
     let create_expiry = |hold: Hold| {
         // The parent's hash keeps a client from taking the id first.
-        let hash = EXPIRY_DOMAIN.hash_bytes(&[&parent.hash.0[..], &hold.id].concat());
+        let hash = EXPIRY_DOMAIN.hash_bytes(&[&clock.parent_hash.0[..], &hold.id].concat());
         let [random_bits, _]: [[u8; 16]; 2] = zerocopy::transmute!(hash);
         let Hold { debit, credit, amount, .. } = hold;
         let action = Action::ExpireHold { hold_id: hold.get_id(), debit, credit, amount };

@@ -20,10 +20,11 @@ use attestlog_types::{
     ResultCode, Signer, SignerIndex,
 };
 
-pub(crate) use holds::{list_expiries, list_expiring_slots};
+pub(crate) use holds::{ExpiryClock, list_expiries, list_expiring_slots};
 pub use preview::{preview_opening, preview_transfer};
 pub(crate) use usage::TOTAL_USAGE_SLOT;
 
+use crate::history::Version;
 use crate::registry::Registry;
 use crate::store::{SlotHints, StateStore};
 use crate::{Capacity, ExecutionPath, LedgerConfig};
@@ -44,6 +45,21 @@ pub(crate) struct BlockContext {
     pub opening_boundary_hash: Option<Hash>,
     pub first_position: u64,
     pub capacity: Capacity,
+}
+
+impl BlockContext {
+    pub fn new(parent: &Version, format_version: u16, timestamp_us: u64) -> Self {
+        Self {
+            format_version,
+            protocol_version: parent.registry.get_epoch_state().current.protocol_version,
+            time_ms: timestamp_us / 1000,
+            timestamp_us,
+            epoch: parent.header.get_child_epoch(),
+            opening_boundary_hash: parent.header.is_boundary().then_some(parent.hash),
+            first_position: parent.header.get_end_position(),
+            capacity: parent.registry.get_capacity(),
+        }
+    }
 }
 
 /// An operation's signer, and that signer's permissions in the parent state.

@@ -18,7 +18,7 @@ const PINNED_HASHES: [&str; 3] = [
 
 /// The ledger builds only format 2, so a trace supplies the results and the hashes.
 fn append_format_1_block(fixture: &mut Fixture, envelopes: &[Envelope]) -> Block {
-    let (parent, timestamp_us) = (*fixture.ledger.get_tip(), fixture.time_ms * 1000);
+    let (parent, timestamp_us) = (fixture.ledger.get_tip(), fixture.time_ms * 1000);
     fixture.time_ms += 1;
     let draft = build_unexecuted_block(&parent, timestamp_us, envelopes).convert_to_format_1().unwrap();
     let trace = fixture.ledger.trace_block(&draft, ExecutionPath::Plain).unwrap();

@@ -90,7 +90,7 @@ fn activation_makes_a_boundary_that_copies_and_epoch_chains_accept() {
             check_execution(&mut copy, &block);
             replayed.replay_block(&block).unwrap();
         }
-        let (boundary, next_config) = (*fixture.base.ledger.get_tip(), fixture.get_state().current);
+        let (boundary, next_config) = (fixture.base.ledger.get_tip(), fixture.get_state().current);
         assert_eq!(*next_config, config);
         let certificate = fixture.keys.certify_header(chain.get_latest(), &boundary);
         assert_eq!(chain.append_proof(EpochProof { boundary, certificate, next_config }), Ok(true));
@@ -103,7 +103,7 @@ fn header_cannot_claim_or_hide_a_boundary() {
     let mut fixture = EpochFixture::new();
     let (_, envelopes) = fixture.sign_rotation();
     for (envelope, false_hash) in envelopes.into_iter().zip([Some(Hash::ZERO), None]) {
-        let parent = *fixture.base.ledger.get_tip();
+        let parent = fixture.base.ledger.get_tip();
         let mut copy = copy_ledger(&fixture.base.ledger, parent.height);
         let block = fixture.base.build_from_envelopes(&[envelope]);
         let (header, contents) =

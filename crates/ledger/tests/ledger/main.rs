@@ -16,6 +16,7 @@ mod model_comparison;
 mod multiproofs;
 mod rules;
 mod skip_links;
+mod stages;
 mod state_transfer;
 mod validation;
 mod workload;

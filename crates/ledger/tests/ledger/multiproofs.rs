@@ -25,7 +25,7 @@ fn multiproof_yields_exactly_the_proofs_that_were_merged() {
             let ids = (0..id_count).map(|_| random.random_range(1..=account_count)).chain([account_count]);
             let mut proofs = prove_accounts(&ledger, ids);
             let multiproof = AccountMultiproof::merge_proofs(proofs.clone()).unwrap();
-            let proven = multiproof.check_inclusion(ledger.get_tip()).unwrap();
+            let proven = multiproof.check_inclusion(&ledger.get_tip()).unwrap();
             proofs.sort_by_key(|proof| proof.slot);
             proofs.dedup();
             let extracted = proven.iter_accounts().map(|account| proven.extract_proof(account.id).unwrap());
@@ -62,6 +62,6 @@ fn altered_multiproof_is_refused() {
     for (index, alter_proof) in alterations.into_iter().enumerate() {
         let mut proof = valid.clone();
         alter_proof(&mut proof);
-        assert!(proof.check_inclusion(ledger.get_tip()).is_err(), "alteration {index}");
+        assert!(proof.check_inclusion(&ledger.get_tip()).is_err(), "alteration {index}");
     }
 }

@@ -20,7 +20,7 @@ fn every_block_has_a_short_link_to_its_boundary() {
     let (keys, mut chain) =
         (TestKeys::new(&TestCluster::new(&[1], 1, 0)), EpochChain::new(fixture.genesis.clone()));
     let config = chain.get_latest().get_config().create_successor();
-    chain.append_proof(keys.prove_boundary(&chain, fixture.ledger.get_tip(), config)).unwrap();
+    chain.append_proof(keys.prove_boundary(&chain, &fixture.ledger.get_tip(), config)).unwrap();
     for header in headers.iter().step_by(7) {
         let mut link = chain.link_to_boundary(header.height, |height| Ok(headers[height as usize])).unwrap();
         assert_eq!((link.header, chain.verify_anchored_finality(&link)), (*header, Ok(())));
@@ -39,7 +39,7 @@ fn every_block_has_a_short_link_to_its_boundary() {
 fn copied_ledger_checks_skip_links_and_refuses_a_false_ancestry() {
     let mut fixture = Fixture::new(1);
     for height in 0..70 {
-        let (parent, mut copy) = (*fixture.ledger.get_tip(), copy_ledger(&fixture.ledger, height));
+        let (parent, mut copy) = (fixture.ledger.get_tip(), copy_ledger(&fixture.ledger, height));
         let block = fixture.build_block(&[]);
         let header = block.get_header();
         assert_eq!(header.skip_hash.is_some(), matches!(header.height % 16, 0 | 15));
@@ -57,7 +57,7 @@ fn copied_ledger_checks_skip_links_and_refuses_a_false_ancestry() {
         );
         assert_eq!(copy.execute_block(&block, ExecutionPath::Tuned), Ok(()));
     }
-    let (header, mut manifest) = (*fixture.ledger.get_tip(), fixture.ledger.read_manifest(70).unwrap());
+    let (header, mut manifest) = (fixture.ledger.get_tip(), fixture.ledger.read_manifest(70).unwrap());
     assert!(manifest.matches_header(&header));
     for ancestry in [Ancestry::default(), fixture.ledger.read_manifest(69).unwrap().tables.ancestry] {
         manifest.tables.ancestry = ancestry;

@@ -39,7 +39,7 @@ fn block_with_wrong_outputs_leaves_the_parent_state() {
         for (wrong_block, expected_message) in &cases {
             let error = ledger.execute_block(wrong_block, path).unwrap_err();
             assert!(error.is_divergence() && error.to_string().starts_with(expected_message), "{error}");
-            assert_eq!((ledger.get_tip(), ledger.find_id(operations[1].id)), (parent, None));
+            assert_eq!((ledger.get_tip(), ledger.find_id(operations[1].id)), (*parent, None));
             assert_eq!(read_all_accounts(&ledger, 0), read_all_accounts(&fixture.ledger, 0));
             assert!(!ledger.trace_block(wrong_block, path).unwrap().matches_block(wrong_block));
         }
@@ -72,7 +72,7 @@ fn header_must_follow_a_parent_at_or_above_the_final_height() {
     let parent_error = ExecutionError::UnknownParent { hash: parent.parent_hash, final_height: 1 };
     assert_eq!(ledger.execute_block(&first_block, path), Err(parent_error.clone()));
     assert_eq!(ledger.rollback_to(parent.parent_hash), Err(parent_error));
-    assert_eq!(ledger.get_tip(), tip.get_header());
+    assert_eq!(ledger.get_tip(), *tip.get_header());
 }
 
 #[test]

@@ -87,7 +87,7 @@ impl Replayer {
     }
 
     fn check_state_if_due(&mut self) -> Result<()> {
-        let tip = *self.ledger.get_tip();
+        let tip = self.ledger.get_tip();
         let entry_count = tip.get_end_position() - self.verified_header.get_end_position();
         let interval = self.ledger.get_account_count() / ACCOUNTS_PER_ENTRY_BETWEEN_CHECKS;
         if entry_count < interval && tip.height < self.head_height {

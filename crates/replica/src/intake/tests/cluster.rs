@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use attestlog_consensus::{ExecutionOutcome, ExecutionRequest, ExecutionResult, OverdueSearch};
+use attestlog_consensus::{BuildParent, ExecutionOutcome, ExecutionRequest, ExecutionResult, OverdueSearch};
 use attestlog_ledger::{Ledger, LedgerConfig};
 use attestlog_storage::{MemoryFileSystem, StorageConfig, open_store};
 use attestlog_types::state::generate_accounts;
@@ -13,7 +13,6 @@ use attestlog_types::{Block, ENVELOPE_WEIGHT, Envelope, Membership, NodeIndex, O
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::builder::BlockRequest;
 use crate::intake::limits::BATCH_INTERVAL_US;
 use crate::intake::*;
 use crate::{Executor, Replica};
@@ -222,14 +221,16 @@ impl Cluster {
         required_envelopes: Vec<Envelope>,
     ) -> Arc<Block> {
         let head = self.get_replica(self.leader).chain.get_head();
-        let request = BlockRequest {
-            parent_hash: head.compute_hash(),
+        let request = ExecutionRequest::Build {
+            parent: BuildParent::Block(head.compute_hash()),
+            use_plain_path: false,
             timestamp_us: (self.keys.genesis.timestamp_us + self.now_us).max(head.timestamp_us + 1),
             max_operations,
             quarantined_envelopes: Vec::new(),
             required_envelopes,
         };
-        let block = self.executors[usize::from(self.leader) - 1].build_block(&request).unwrap();
+        let result = self.executors[usize::from(self.leader) - 1].handle_request(request);
+        let ExecutionResult::Built(Some(block)) = result else { panic!("{result:?}") };
         for executor in self.executors.iter_mut().filter(|it| it.replica.node != self.leader) {
             let request = ExecutionRequest::Execute {
                 block: block.clone(),
