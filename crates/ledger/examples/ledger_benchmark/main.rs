@@ -86,8 +86,8 @@ fn main() -> Result {
     let pin = benchmark.arguments.state.then(|| benchmark.ledger.pin_height(pinned_height)).transpose()?;
     println!("median ns per transfer; `mean` is the mean total, `pool` the CPU time of pool threads");
     println!(
-        "{:>7}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}{:>10}{:>12}{:>8}{:>8}",
-        "block", "apply", "writes", "tree", "total", "mean", "pool", "assemble", "signatures", "p99", "max"
+        "{:>7}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}{:>8}{:>12}{:>8}{:>8}",
+        "block", "prepare", "apply", "writes", "seal", "total", "mean", "pool", "signatures", "p99", "max"
     );
     for block_size in benchmark.arguments.block_sizes.clone() {
         benchmark.measure_blocks(block_size)?;
@@ -144,18 +144,18 @@ impl Benchmark {
         let initial_pool_ns = read_pool_cpu_ns()?;
         let samples = (0..block_count).map(|_| self.measure_block(block_size)).collect::<Result<Vec<_>>>()?;
         let pool_ns = (read_pool_cpu_ns()? - initial_pool_ns) / (block_count * block_size) as u128;
-        let [apply, writes, tree, total, assemble, signatures] = std::array::from_fn(|column| {
+        let [prepare, apply, writes, seal, total, signatures] = std::array::from_fn(|column| {
             compute_median(samples.iter().map(|sample| sample[column]).collect()).as_nanos()
                 / block_size as u128
         });
-        let mean = samples.iter().map(|sample| sample[3].as_nanos()).sum::<u128>()
+        let mean = samples.iter().map(|sample| sample[4].as_nanos()).sum::<u128>()
             / (block_count * block_size) as u128;
         let mut totals: Vec<_> =
-            samples.iter().map(|sample| sample[3].as_nanos() / block_size as u128).collect();
+            samples.iter().map(|sample| sample[4].as_nanos() / block_size as u128).collect();
         totals.sort_unstable();
         let (p99, max) = (totals[block_count * 99 / 100], totals[block_count - 1]);
         println!(
-            "{block_size:>7}{apply:>8}{writes:>8}{tree:>8}{total:>8}{mean:>8}{pool_ns:>8}{assemble:>10}{signatures:>12}{p99:>8}{max:>8}"
+            "{block_size:>7}{prepare:>8}{apply:>8}{writes:>8}{seal:>8}{total:>8}{mean:>8}{pool_ns:>8}{signatures:>12}{p99:>8}{max:>8}"
         );
         Ok(())
     }
@@ -174,23 +174,14 @@ impl Benchmark {
         std::thread::sleep(Duration::from_micros(self.arguments.pause_us));
         let start = Instant::now();
         let block = self.ledger.build_block(self.ledger.get_tip_hash(), timestamp_us, &envelopes, path)?;
-        let elapsed = start.elapsed();
         let times = std::mem::take(&mut *self.stage_end_times.lock().unwrap());
-        let total = times[3] - times[0];
 
         let final_height = block.get_height().saturating_sub(SPECULATIVE_BLOCK_COUNT);
         self.ledger.finalize(final_height);
         self.ledger.release_history(final_height);
         self.ledger.release_ids(u64::MAX);
         let signatures = self.measure_signatures(&block)?;
-        Ok([
-            times[1] - times[0],
-            times[2] - times[1],
-            times[3] - times[2],
-            total,
-            elapsed - total,
-            signatures,
-        ])
+        Ok([times[0] - start, times[1] - times[0], times[2] - times[1], times[3] - times[2], times[3] - start, signatures])
     }
 
     fn measure_signatures(&self, block: &Block) -> Result<Duration> {

@@ -27,6 +27,9 @@ pub fn generate_accounts(count: u64) -> impl Iterator<Item = Account> {
 /// What the traffic has beside plain transfers.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Mix {
+    /// Uses all accounts equally often.
+    #[arg(long)]
+    uniform: bool,
     /// Makes every payment a group of one with an idempotency key.
     #[arg(long)]
     pub keys: bool,
@@ -133,9 +136,12 @@ impl Traffic {
         Operation { idempotency_key: Some(key), ..Operation::new(id, action) }
     }
 
-    /// Zipf with exponent 1, with the ranks scattered over the slots.
+    /// Unless `uniform` is set, Zipf with exponent 1, with the ranks scattered over the slots.
     pub fn sample_slot(&mut self) -> u64 {
         let account_count = self.genesis.account_count;
+        if self.mix.uniform {
+            return self.random.random_range(0..account_count);
+        }
         let rank = (account_count as f64).powf(self.random.random()) as u64;
         rank * 2_654_435_761 % account_count
     }
