@@ -57,7 +57,7 @@ impl Executor {
             .and_then(|body| Ok((ledger.prepare_body(&body, timestamp_us, self.context.get_path())?, body)));
         let (prepared, body) = prepared.inspect_err(|error| report_failed_build(replica, error)).ok()?;
         self.last_build = Some(prepared.get_ticket().clone());
-        Some((StagedBuild { body, included }, Progress::Prepared(prepared)))
+        Some((StagedBuild { body, included }, Progress::Prepared(Box::new(prepared))))
     }
 }
 

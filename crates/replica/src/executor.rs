@@ -60,7 +60,7 @@ impl StageContext {
 
 /// The last stage that a block has passed.
 pub(crate) enum Progress {
-    Prepared(PreparedBlock),
+    Prepared(Box<PreparedBlock>),
     Applied(Box<AppliedBlock>),
     Failed(ExecutionError),
 }
@@ -69,7 +69,7 @@ impl Progress {
     fn apply_block(self, replica: &Replica, body: &BlockBody) -> Self {
         let Self::Prepared(prepared) = self else { return self };
         let height = prepared.get_ticket().get_height();
-        let applied = replica.run_stage(height, |ledger| ledger.apply_block(prepared, body));
+        let applied = replica.run_stage(height, |ledger| ledger.apply_block(*prepared, body));
         applied.map(Box::new).map_or_else(Self::Failed, Self::Applied)
     }
 

@@ -32,12 +32,7 @@ pub(crate) fn select_envelopes(
     let required = request.required_envelopes.iter().cloned().map(HashedEnvelope::new);
     let required = required.filter(|hashed| is_new(hashed) && space.try_reserve(&hashed.envelope));
     let mut candidates: Vec<_> = required.map(|hashed| (replica.node, hashed)).collect();
-    candidates.extend(replica.streams.take_envelopes(
-        request.parent_hash.into(),
-        timestamp_us,
-        space,
-        is_new,
-    ));
+    candidates.extend(replica.streams.take_envelopes(request.parent_hash, timestamp_us, space, is_new));
 
     // The signature comes last, so that an envelope that is omitted for another reason costs none.
     let signers = ledger.get_signers();

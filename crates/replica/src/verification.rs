@@ -50,8 +50,10 @@ impl Executor {
             execution.signature_verdict =
                 Some(self.start_signature_checks(&execution.block, ledger.get_signers()));
         }
-        let progress =
-            ledger.prepare_block(&execution.block, path).map_or_else(Progress::Failed, Progress::Prepared);
+        let progress = ledger
+            .prepare_block(&execution.block, path)
+            .map(Box::new)
+            .map_or_else(Progress::Failed, Progress::Prepared);
         Some((execution, progress))
     }
 

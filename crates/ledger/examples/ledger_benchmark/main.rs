@@ -181,7 +181,14 @@ impl Benchmark {
         self.ledger.release_history(final_height);
         self.ledger.release_ids(u64::MAX);
         let signatures = self.measure_signatures(&block)?;
-        Ok([times[0] - start, times[1] - times[0], times[2] - times[1], times[3] - times[2], times[3] - start, signatures])
+        Ok([
+            times[0] - start,
+            times[1] - times[0],
+            times[2] - times[1],
+            times[3] - times[2],
+            times[3] - start,
+            signatures,
+        ])
     }
 
     fn measure_signatures(&self, block: &Block) -> Result<Duration> {
