@@ -1,10 +1,9 @@
 //! Finds a certified block below a height that no peer provides, from which the backfill can continue.
 //!
 //! A backfill checks each block against the hash in its child. Below a lost block only a certificate can do that.
-//! A replaced log has certificates too, and retired keys can certify anything. So the block must be a known boundary,
-//! or be served by a blocking set of the latest committee. A certificate of the current keys also suffices below an
-//! accepted loss, or if every holder serves its block: a last copy must be replicated without an operator.
-//! Neither holds for a block whose time a recovery has replaced.
+//! Retired keys can certify anything, and recoveries up to release 0.3.0 left valid certificates. So the block must be a
+//! known boundary, or be served by a blocking set of the latest committee. A certificate of the current keys also
+//! suffices below an accepted loss, or if every holder serves its block: a last copy must be replicated without an operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -30,14 +29,12 @@ impl Anchor {
     fn is_trusted(&self, epochs: &EpochChain, search: &AnchorSearch) -> bool {
         let is_unanimous =
             self.confirming_peers.as_ref().is_some_and(|peers| peers.len() == search.holders.len());
-        let is_replaced = search.replaced_times_us.iter().any(|it| it.contains(&self.header.timestamp_us));
         let committee = epochs.get_latest();
         let stake = self.confirming_peers.iter().flatten().map(|peer| committee.get_stake(*peer)).sum();
         let is_boundary = epochs.get_proof(self.header.epoch).is_some_and(|it| it.boundary == self.header);
         committee.is_blocking(stake)
             || is_boundary
-            || (!is_replaced
-                && (search.is_loss_accepted || is_unanimous)
+            || ((search.is_loss_accepted || is_unanimous)
                 && epochs.check_current_keys(self.header.epoch).is_ok())
     }
 }
@@ -47,7 +44,6 @@ pub(crate) struct AnchorSearch {
     holders: Vec<NodeIndex>,
     /// Whether the operator has accepted the loss of the block above `heights`.
     is_loss_accepted: bool,
-    replaced_times_us: Vec<RangeInclusive<u64>>,
     awaited_peers: BTreeSet<NodeIndex>,
     deadline_us: u64,
     /// By height and hash: the known boundaries, and at most one from each peer. All are kept, because a faulty
@@ -70,7 +66,6 @@ impl AnchorSearch {
             heights,
             holders,
             is_loss_accepted,
-            replaced_times_us: reader.list_doubtful_times(),
             awaited_peers: BTreeSet::new(),
             deadline_us: 0,
             anchors: BTreeMap::new(),

@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 
 use attestlog_types::Budget;
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::wire::CatchUpProgress;
 use attestlog_types::{Certificate, Committee, NodeIndex};
 
@@ -129,9 +128,7 @@ impl Backfill {
         requests: &mut Requests,
     ) -> Result<(), CatchUpError> {
         let (reader, now_us) = (resources.replica.chain.get_reader(), requests.get_now_us());
-        // The unconfirmed blocks are stored, and need only the link that the block above them provides.
-        let unconfirmed_heights = reader.get_unconfirmed_block().map(|(height, _)| 1..=height);
-        let gaps = subtract_ranges(reader.list_missing_ranges(), unconfirmed_heights);
+        let gaps = reader.list_missing_ranges();
         self.failures.retain(|height, failure| {
             let gap = gaps.iter().find(|gap| gap.end() == height);
             gap.inspect(|gap| failure.first_height = *gap.start()).is_some()

@@ -1,7 +1,5 @@
 //! The downloading side of one node: a state sync when the core asks for one, and otherwise backfill.
 
-mod confirmation;
-
 use std::sync::Arc;
 
 use attestlog_consensus::{Input, StateSyncReason};
@@ -12,7 +10,6 @@ use attestlog_types::NodeIndex;
 use attestlog_types::record::Record;
 use attestlog_types::wire::CatchUpProgress;
 
-pub(crate) use self::confirmation::BlockConfirmer;
 use crate::backfill::Backfill;
 use crate::coverage::RangeAtRisk;
 use crate::history_guard::HistoryGuard;
@@ -104,7 +101,6 @@ pub struct CatchUp {
     backfill: Backfill,
     next_backfill_delay_us: u64,
     guard: HistoryGuard,
-    confirmer: BlockConfirmer,
     is_fork_reported: bool,
 }
 
@@ -125,7 +121,6 @@ impl CatchUp {
             repair_delay_us: 0,
             backfill: Backfill::new(config.backfill_bytes_per_second),
             next_backfill_delay_us: 0,
-            confirmer: BlockConfirmer::default(),
             is_fork_reported: false,
         }
     }
@@ -170,9 +165,6 @@ impl CatchUp {
         if let SyncRequest::Holdings { nonce } = request {
             return self.guard.handle_statement(&self.resources.replica, from, nonce, reply);
         }
-        if let SyncRequest::BlockHash { height } = request {
-            return self.confirmer.handle_reply(from, height, reply);
-        }
         if !self.requests.accept_reply(from, request, &reply) {
             return;
         }
@@ -211,8 +203,6 @@ impl CatchUp {
     pub fn run_step(&mut self, now_us: u64, outputs: &mut Vec<Output>) -> u64 {
         self.requests.set_time(now_us);
         self.requests.set_committee(self.resources.replica.get_committee());
-        let is_syncing = self.state_sync.is_some();
-        self.confirmer.run_step(&self.resources, is_syncing, &self.guard, &self.requests, outputs);
         if let Some(height) = self.resources.replica.chain.get_reader().get_fork_height() {
             if !std::mem::replace(&mut self.is_fork_reported, true) {
                 self.backfill.pause_until(u64::MAX);
@@ -228,9 +218,7 @@ impl CatchUp {
         self.requests.resend_overdue_request(is_needed);
         let next_round_us = self.guard.request_statements(self.requests.get_peers(), now_us, outputs);
         let is_runnable = match &mut self.state_sync {
-            Some(state_sync) => {
-                state_sync.run_step(&self.resources, &self.confirmer, &mut self.requests, outputs)
-            }
+            Some(state_sync) => state_sync.run_step(&self.resources, &mut self.requests, outputs),
             None => {
                 let is_unavailable = |height| self.backfill.is_unavailable(height);
                 self.guard.assess_history(&self.resources.replica, is_unavailable, now_us, outputs);

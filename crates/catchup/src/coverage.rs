@@ -29,8 +29,6 @@ pub(crate) struct Coverage {
     accepting_stake: u64,
     /// The logs and archives of any role that hold the heights.
     pub copy_count: u64,
-    /// The nodes that store the heights below a gap. They count as no copy.
-    unconfirmed_count: u64,
     /// The nodes that have archived the heights, or hold them and will.
     archive_count: u64,
     /// Those of them whose copy a wipe does not touch.
@@ -70,7 +68,7 @@ impl Coverage {
     }
 
     pub fn has_stored_copy(&self) -> bool {
-        self.copy_count + self.unconfirmed_count > 0
+        self.copy_count > 0
     }
 
     /// Whether the heights were discarded on purpose by every node that has stated its holdings.
@@ -118,11 +116,7 @@ impl Coverage {
         } else {
             return None;
         };
-        Some(match (self.copy_count, self.unconfirmed_count) {
-            (0, 0) => Shortage::NoCopy,
-            (0, _) => Shortage::UnconfirmedCopy,
-            _ => shortage,
-        })
+        Some(if self.has_stored_copy() { shortage } else { Shortage::NoCopy })
     }
 }
 
@@ -211,7 +205,6 @@ pub(crate) fn compute_coverage(
         let stored = subtract_ranges([&stated.held_ranges[..], &stated.archived_ranges].concat(), []);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
         add_ranges(&stored, |sum| &mut sum.copy_count, 1);
-        add_ranges(&stated.unconfirmed_ranges, |sum| &mut sum.unconfirmed_count, 1);
         add_ranges(&stated.archived_ranges, |sum| &mut sum.archived_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
         add_ranges(&expired, |sum| &mut sum.expired_stake, stake);
@@ -264,8 +257,6 @@ pub enum Shortage {
         holding_stake: u64,
         total_stake: u64,
     },
-    /// The only stored blocks lie below a gap, and may be of a replaced log.
-    UnconfirmedCopy,
     NoCopy,
 }
 
@@ -294,11 +285,6 @@ impl fmt::Display for RangeAtRisk {
                 formatter,
                 "heights {first} to {last} are held by reachable verifiers with stake {holding_stake} of \
                  {total_stake}, and need more than half; empty no disk until the backfill ends"
-            ),
-            Shortage::UnconfirmedCopy => write!(
-                formatter,
-                "the only copy of heights {first} to {last} lies below a gap, and is not confirmed yet; empty no disk \
-                 until the gap is filled or its loss is accepted"
             ),
             Shortage::NoCopy => write!(
                 formatter,

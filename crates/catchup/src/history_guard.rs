@@ -98,11 +98,6 @@ impl HistoryGuard {
         holders.map(|(peer, _)| peer).collect()
     }
 
-    /// Iterates over the peers' current statements.
-    pub fn iter_holdings(&self) -> impl Iterator<Item = (NodeIndex, &Holdings)> {
-        self.poll.iter_holdings()
-    }
-
     pub fn handle_statement(
         &mut self,
         replica: &Replica,
@@ -113,9 +108,8 @@ impl HistoryGuard {
         if !self.poll.record_statement(&replica.get_membership().roster.nodes, peer, nonce, reply) {
             return;
         }
-        let replaced_times_us = replica.chain.get_reader().list_replaced_times();
-        let stated = self.poll.review_statement(peer, &replaced_times_us);
-        replica.stated_logs.lock().extend(stated.map(|it| (peer, it.into())));
+        let stated = self.poll.iter_holdings().find(|(node, _)| *node == peer);
+        replica.stated_logs.lock().extend(stated.map(|(_, it)| (peer, it.into())));
         if self.is_waiting() {
             self.next_assessment_us = 0;
         }

@@ -1,7 +1,7 @@
 //! The messages of state sync and backfill. No data in a reply is used without a certificate, a hash or a blocking set.
 
 use attestlog_types::state::StateManifest;
-use attestlog_types::{Certificate, DecodeError, Hash, Header};
+use attestlog_types::{Certificate, DecodeError, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -34,12 +34,6 @@ pub enum SyncRequest {
     Anchor {
         max_height: u64,
     },
-    /// The hash of the peer's final block at `height`.
-    BlockHash {
-        height: u64,
-    },
-    /// The last height in the peer's archive, even if its log ends below that.
-    ArchiveHeight,
     /// Which blocks the peer holds, signed together with `nonce`.
     Holdings {
         nonce: [u8; 32],
@@ -50,11 +44,7 @@ impl SyncRequest {
     pub fn get_priority(&self) -> Priority {
         match self {
             // A state can be pinned for only about a second after it is final.
-            Self::Head
-            | Self::Manifest { .. }
-            | Self::Holdings { .. }
-            | Self::BlockHash { .. }
-            | Self::ArchiveHeight => Priority::Urgent,
+            Self::Head | Self::Manifest { .. } | Self::Holdings { .. } => Priority::Urgent,
             Self::Blocks { is_backfill: true, .. } => Priority::Background,
             Self::Chunk { .. } | Self::Blocks { .. } | Self::Anchor { .. } => Priority::Normal,
         }
@@ -77,8 +67,6 @@ pub enum SyncReply {
     },
     /// The peer does not hold the data: not yet, or no longer.
     Unavailable,
-    BlockHash(Hash),
-    ArchiveHeight(u64),
     Holdings(Box<HoldingStatement>),
 }
 

@@ -97,11 +97,10 @@ fn can_defer_to_older_verifiers(node: NodeIndex, next: &Committee) -> bool {
 }
 
 /// Returns the heights up to `last_height` that leave with a node: also those that followed its statement, and those
-/// that it cannot read or confirm for now.
+/// that it cannot read for now.
 fn list_kept_ranges(stated: &Holdings, lifetime_ms: u64, last_height: u64) -> Vec<RangeInclusive<u64>> {
     let later = [stated.durable_height + 1..=last_height];
-    let stored =
-        [&stated.held_ranges[..], &stated.unconfirmed_ranges, &stated.unreadable_ranges, &later].concat();
+    let stored = [&stated.held_ranges[..], &stated.unreadable_ranges, &later].concat();
     let expired = (lifetime_ms < PERMANENT_LIFETIME_MS).then_some(0..=stated.expired_height);
     let kept = subtract_ranges(stored, expired).into_iter().chain(stated.archived_ranges.clone());
     subtract_ranges(kept, [0..=0, last_height + 1..=u64::MAX])
@@ -280,8 +279,7 @@ mod tests {
     fn last_keeper_does_not_leave_on_a_statement_that_omits_its_blocks() {
         let before_first_block = Holdings::default();
         let unreadable = Holdings { unreadable_ranges: vec![1..=60], ..hold_from(61, None) };
-        let unconfirmed = Holdings { unconfirmed_ranges: vec![1..=60], ..hold_from(61, None) };
-        for keeper in [before_first_block, unreadable, unconfirmed] {
+        for keeper in [before_first_block, unreadable] {
             // The other observer lacks the oldest blocks.
             let edits = [(5, Some(keeper)), (6, Some(hold_from(61, None)))];
             let message = check_change(&[5], 0, &edits).unwrap_err();

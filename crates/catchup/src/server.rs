@@ -39,15 +39,6 @@ fn answer_from_log(replica: &Replica, peer: NodeIndex, request: &SyncRequest, no
         SyncRequest::Anchor { max_height } => {
             return find_anchor(replica, max_height).unwrap_or(SyncReply::Unavailable);
         }
-        SyncRequest::BlockHash { height } => {
-            let header = replica.chain.get_reader().read_header(height).ok();
-            let header = header.filter(|_| height <= replica.chain.get_head().height);
-            return header.map_or(SyncReply::Unavailable, |it| SyncReply::BlockHash(it.compute_hash()));
-        }
-        SyncRequest::ArchiveHeight => {
-            let height = replica.chain.get_reader().read_archive_height();
-            return height.map_or(SyncReply::Unavailable, SyncReply::ArchiveHeight);
-        }
         SyncRequest::Holdings { nonce } => {
             let holdings = replica.chain.get_reader().read_holdings();
             return SyncReply::Holdings(sign_holdings(replica, nonce, holdings));

@@ -13,7 +13,7 @@ use attestlog_types::record::Record;
 use attestlog_types::wire::CatchUpProgress;
 
 use crate::assembly::{StateAssembly, StateMemory};
-use crate::catch_up::{BlockConfirmer, CatchUpError, Resources};
+use crate::catch_up::{CatchUpError, Resources};
 use crate::progress::ProgressMeter;
 use crate::requests::Requests;
 use crate::target::{SearchStatus, Target, TargetSearch};
@@ -128,12 +128,7 @@ impl StateSync {
         peer: NodeIndex,
         (request, reply): (SyncRequest, SyncReply),
     ) {
-        let head = resources.replica.chain.get_head();
         match (&mut self.phase, request) {
-            // A higher head with an earlier timestamp is of a log that a restore has replaced.
-            (Phase::Searching { .. }, SyncRequest::Head)
-                if matches!(&reply, SyncReply::Head { header, .. }
-                if header.height > head.height && header.timestamp_us <= head.timestamp_us) => {}
             (Phase::Searching { search, .. }, _) => {
                 if let Err(reason) =
                     search.handle_reply(&resources.replica.get_membership().epochs, peer, reply)
@@ -163,19 +158,12 @@ impl StateSync {
     pub fn run_step(
         &mut self,
         resources: &Resources,
-        confirmer: &BlockConfirmer,
         requests: &mut Requests,
         outputs: &mut Vec<Output>,
     ) -> bool {
         let status = match self.poll_phase(resources, requests) {
-            Ok(StepStatus::Complete)
-                if matches!(&self.phase, Phase::Window(window) if window.leaves_gap(resources))
-                    && confirmer.is_pending(resources) =>
-            {
-                Ok(StepStatus::Waiting)
-            }
             Ok(StepStatus::Complete) => {
-                self.begin_next_phase(resources, confirmer, requests, outputs).map(|()| StepStatus::Runnable)
+                self.begin_next_phase(resources, requests, outputs).map(|()| StepStatus::Runnable)
             }
             status => status,
         };
@@ -276,7 +264,6 @@ impl StateSync {
     fn begin_next_phase(
         &mut self,
         resources: &Resources,
-        confirmer: &BlockConfirmer,
         requests: &mut Requests,
         outputs: &mut Vec<Output>,
     ) -> Result<(), CatchUpError> {
@@ -290,9 +277,6 @@ impl StateSync {
             }
             Phase::Window(window) => {
                 let (header, certificate) = (window.target.header, window.target.certificate.clone());
-                resources
-                    .maintenance
-                    .hide_unlinked_blocks(&header, confirmer.get_confirmed_hash(resources))?;
                 outputs
                     .push(Output::Checkpoint(Record::Checkpoint { header: Box::new(header), certificate }));
                 Phase::Checkpoint(window)

@@ -1,7 +1,6 @@
 //! Signed statements of which blocks a node holds, and the periodic requests for them.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use attestlog_types::holdings::Holdings;
 use attestlog_types::{Committee, Domain, NodeIndex, Signature, SigningKey};
@@ -70,20 +69,6 @@ impl StatementPoll {
 
     pub fn iter_holdings(&self) -> impl Iterator<Item = (NodeIndex, &Holdings)> {
         self.statements.iter().map(|(peer, (holdings, _))| (*peer, holdings))
-    }
-
-    /// Withdraws the copies in the statement of `peer` if its final block is in one of `replaced_times_us`, as that
-    /// node will once it learns of its fork. Returns the statement.
-    pub fn review_statement(
-        &mut self,
-        peer: NodeIndex,
-        replaced_times_us: &[RangeInclusive<u64>],
-    ) -> Option<&Holdings> {
-        let (stated, _) = self.statements.get_mut(&peer)?;
-        if replaced_times_us.iter().any(|it| it.contains(&stated.final_timestamp_us)) {
-            stated.withdraw_copies();
-        }
-        Some(stated)
     }
 
     pub fn expire_statements(&mut self, now_us: u64) {

@@ -40,13 +40,6 @@ impl WindowDownload {
         self.meter.compute_progress(self.reached_us.saturating_sub(self.start_us) / 1000, now_us)
     }
 
-    /// Whether no hash link connects the complete window to the final block.
-    pub fn leaves_gap(&self, resources: &Resources) -> bool {
-        let reader = resources.replica.chain.get_reader();
-        let ranges = reader.get_ranges_up_to(&self.target.header);
-        ranges.last().is_none_or(|range| range.first_height > reader.get_final_height() + 1)
-    }
-
     /// Verifies one reply or does one import.
     pub fn run_step(
         &mut self,

@@ -75,7 +75,7 @@ enum Command {
     Backup(backup::BackupArguments),
     /// Fill the empty data directory of a stopped node from a backup.
     Restore(backup::RestoreArguments),
-    /// Let a stopped verifier vote again after a third or more of the stake has lost or restored its disks.
+    /// Resume the log after a third or more of the stake has lost or restored its disks.
     Recover(recover::RecoverArguments),
     /// Let the cluster's time follow a large forward step of this machine's clock.
     AcceptClock(accept_clock::AcceptClockArguments),

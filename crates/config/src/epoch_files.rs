@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use attestlog_network::EpochStore;
-use attestlog_types::epoch::{Checkpoint, EpochChain, EpochConfig, EpochProof, Member};
+use attestlog_types::epoch::{ChainLink, Checkpoint, EpochChain, EpochConfig, Member};
 use attestlog_types::health::{PROCESS_PROBLEMS, ProblemKind};
 use attestlog_types::wire::encode_frame;
 use attestlog_types::{PublicKey, SigningKey};
@@ -38,11 +38,11 @@ fn load_valid_epochs(genesis_path: &Path) -> Result<(EpochChain, Option<anyhow::
             || anyhow::Ok(chain.require_checkpoint(str::from_utf8(&bytes)?.parse::<Checkpoint>()?)?);
         require_checkpoint().with_context(|| format!("{} is invalid", path.display()))?;
     }
-    let path = find_longest_proof_file(directory);
-    let append_proofs = |bytes: Vec<u8>| -> Result<()> {
-        Ok(chain.append_proofs(borsh::from_slice::<Vec<EpochProof>>(&bytes)?)?)
+    let path = find_latest_proof_file(directory);
+    let append_links = |bytes: Vec<u8>| {
+        anyhow::Ok(chain.append_links(borsh::from_slice::<Vec<attestlog_types::epoch::ChainLink>>(&bytes)?)?)
     };
-    let result = read_optional_file(&path)?.map_or(Ok(()), append_proofs);
+    let result = read_optional_file(&path)?.map_or(Ok(()), append_links);
     let describe_error =
         || format!("{} is invalid; without it, the proofs are fetched again", path.display());
     Ok((chain, result.with_context(describe_error).err()))
@@ -50,20 +50,37 @@ fn load_valid_epochs(genesis_path: &Path) -> Result<(EpochChain, Option<anyhow::
 
 /// A service that cannot write to the cluster `directory` keeps its proofs in its own subdirectory. That
 /// file wins a tie, because the service can repair it.
-fn find_longest_proof_file(directory: &Path) -> PathBuf {
+fn find_latest_proof_file(directory: &Path) -> PathBuf {
+    let get_rank = |path: &PathBuf| match read_links(path) {
+        Ok(links) => compute_rank(&links),
+        Err(_) => (0, read_link_count(path).unwrap_or(0) as usize),
+    };
+    iter_proof_files(directory).max_by_key(get_rank).expect("the list is not empty")
+}
+
+fn iter_proof_files(directory: &Path) -> impl Iterator<Item = PathBuf> {
     let node_directories =
         fs::read_dir(directory.join("nodes")).into_iter().flatten().flatten().map(|entry| entry.path());
     let directories =
         [directory.to_owned(), directory.join(GATEWAY_NAME)].into_iter().chain(node_directories);
-    let paths = directories.map(|directory| directory.join(PROOFS_FILE_NAME));
-    paths.max_by_key(|path| read_proof_count(path).unwrap_or(0)).expect("the list is not empty")
+    directories.map(|directory| directory.join(PROOFS_FILE_NAME))
 }
 
-fn read_proof_count(path: &Path) -> std::io::Result<u32> {
+/// Orders chains by the start of their incarnation, and then by length. That only chooses where a process begins: it
+/// still follows a quorum into another incarnation.
+fn compute_rank(links: &[ChainLink]) -> (u64, usize) {
+    let start_times_us = links.iter().filter_map(|link| match link {
+        ChainLink::Recovery(proof) => Some(proof.proposal.start_us),
+        ChainLink::Epoch(_) => None,
+    });
+    (start_times_us.max().unwrap_or(0), links.len())
+}
+
+fn read_link_count(path: &Path) -> std::io::Result<u32> {
     borsh::BorshDeserialize::deserialize_reader(&mut fs::File::open(path)?)
 }
 
-fn read_proofs(path: &Path) -> Result<Vec<EpochProof>> {
+fn read_links(path: &Path) -> Result<Vec<ChainLink>> {
     let proofs = read_optional_file(path)?.map(|bytes| borsh::from_slice(&bytes)).transpose();
     let describe_error =
         || format!("{} is damaged; without it, the proofs are fetched again", path.display());
@@ -72,7 +89,7 @@ fn read_proofs(path: &Path) -> Result<Vec<EpochProof>> {
 
 fn write_proof_file(path: &Path, chain: &EpochChain) -> Result<()> {
     let mut file = AtomicFile::create(path)?;
-    file.append(&encode_frame(&chain.get_proofs(0)))?;
+    file.append(&encode_frame(&chain.get_links(0)))?;
     file.commit()
 }
 
@@ -101,7 +118,7 @@ impl ClusterDirectory {
         let _lock = self.lock_epoch_files()?;
         while let (_, Some(damage)) = self.load_valid_epochs()? {
             tracing::error!("replacing a file: {damage:#}");
-            if write_proof_file(&find_longest_proof_file(self.get_path()), chain).is_err() {
+            if write_proof_file(&find_latest_proof_file(self.get_path()), chain).is_err() {
                 write_proof_file(&service_directory.join(PROOFS_FILE_NAME), chain).context(damage)?;
                 return self.load_epoch_chain().map(drop);
             }
@@ -109,12 +126,21 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    /// Makes `chain` the directory's, also if it has fewer epochs or another incarnation.
+    pub fn replace_epoch_chain(&self, chain: &EpochChain) -> Result<()> {
+        let _lock = self.lock_epoch_files()?;
+        let mut paths = iter_proof_files(self.get_path())
+            .enumerate()
+            .filter(|(index, path)| *index == 0 || path.exists());
+        paths.try_for_each(|(_, path)| write_proof_file(&path, chain))
+    }
+
     /// Like [`Self::save_epoch_chain`], but uses `service_directory` if the cluster directory is not writable.
     pub fn save_service_epochs(&self, service_directory: &Path, chain: &EpochChain) -> Result<()> {
         self.save_epoch_chain(chain).or_else(|_| self.write_proofs(service_directory, chain))
     }
 
-    /// Stores the proofs of `chain`, unless the directory holds at least as many.
+    /// Stores the proofs of `chain`, unless the directory holds as many of its incarnation, or a later incarnation.
     pub fn save_epoch_chain(&self, chain: &EpochChain) -> Result<()> {
         self.write_proofs(self.get_path(), chain)
     }
@@ -128,8 +154,9 @@ impl ClusterDirectory {
                 while !directory.try_store_chain(&service_directory, &chain) {
                     thread::sleep(STORE_RETRY_DELAY);
                     let chains = receiver.try_iter().chain([chain]);
-                    chain =
-                        chains.max_by_key(|chain| chain.get_latest().epoch).expect("the list is not empty");
+                    chain = chains
+                        .max_by_key(|chain| compute_rank(&chain.get_links(0)))
+                        .expect("the list is not empty");
                 }
             }
         };
@@ -154,7 +181,7 @@ impl ClusterDirectory {
 
     fn write_proofs(&self, directory: &Path, chain: &EpochChain) -> Result<()> {
         let (path, _lock) = (directory.join(PROOFS_FILE_NAME), self.lock_epoch_files()?);
-        if read_proofs(&path)?.len() >= chain.get_proofs(0).len() {
+        if compute_rank(&read_links(&path)?) >= compute_rank(&chain.get_links(0)) {
             return Ok(());
         }
         write_proof_file(&path, chain)
@@ -185,8 +212,11 @@ impl ClusterDirectory {
     /// Returns the addresses in the stored configurations, newest first. A node's key authenticates it at any
     /// address, so the proofs are not verified.
     pub(crate) fn list_epoch_addresses(&self) -> Result<Vec<(String, NodeAddresses)>> {
-        let (proofs, scheduled) =
-            (read_proofs(&find_longest_proof_file(self.get_path()))?, self.read_next_epoch_file()?);
+        let (links, scheduled) =
+            (read_links(&find_latest_proof_file(self.get_path()))?, self.read_next_epoch_file()?);
+        let proofs = Vec::from_iter(
+            links.iter().filter_map(|it| if let ChainLink::Epoch(proof) = it { Some(proof) } else { None }),
+        );
         let scheduled = scheduled.filter(|config| config.epoch > proofs.len() as u64);
         let nodes =
             scheduled.iter().chain(proofs.iter().rev().map(|it| &*it.next_config)).flat_map(|it| &it.nodes);

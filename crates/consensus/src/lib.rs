@@ -46,5 +46,5 @@ pub use message::{
 };
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
 pub use reputation::Score;
-pub use safety_store::{create_recovery_records, is_unsigned_amnesiac, read_stored_certificates};
+pub use safety_store::{is_unsigned_amnesiac, read_stored_certificates};
 pub use signed::{Dissent, HandshakeReply, Proposal};

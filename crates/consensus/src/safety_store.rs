@@ -147,30 +147,3 @@ pub fn read_stored_certificates(safety: &BTreeMap<u8, Bytes>) -> Certificates {
         finality: None,
     }
 }
-
-/// Returns the records that end a verifier's amnesia by operator decision, for when a third or more of the
-/// stake is amnesiac and no handshake can complete. The caller appends and syncs them while the node is
-/// stopped. `safety` is `RecoveredState::safety`, of which the vote record is kept if it decodes.
-///
-/// The verifier then holds `lock`, a verified certificate of either phase, if that is given. It answers
-/// handshakes, times out of every view up to `last_view`, and votes above it once it has passed the history gate.
-///
-/// # Risk
-///
-/// `last_view` must be at least the highest view in which the verifier ever signed, or it can equivocate.
-/// A final block above `lock` can be replaced.
-pub fn create_recovery_records(
-    safety: &BTreeMap<u8, Bytes>,
-    last_view: u64,
-    lock: Option<&Certificate>,
-) -> Vec<Record> {
-    let mut votes: StoredVotes = decode_value(safety, VOTES_KEY).ok().flatten().unwrap_or_default();
-    // Any safety record makes the disk look intact, so each proper prefix must leave the verifier amnesiac.
-    votes.record.is_amnesiac = true;
-    let mut records = vec![encode_record(VOTES_KEY, &votes), Core::create_closed_gate_record()];
-    records.extend(lock.map(|lock| encode_record(LOCK_KEY, lock)));
-    votes.record.is_amnesiac = false;
-    votes.record.forgotten_view = votes.record.forgotten_view.max(last_view);
-    records.push(encode_record(VOTES_KEY, &votes));
-    records
-}

@@ -39,7 +39,7 @@ pub use https::{create_https_config, describe_pem_error, read_certificates};
 #[cfg(feature = "peers")]
 pub use peer::{
     BudgetStatistics, FrameClass, Lane, LaneStatistics, PeerConfig, PeerHandler, PeerNetwork, PeerQuery,
-    Route, RoutePolicy, Runtimes, Usage, compute_max_message_bytes, query_peer,
+    Route, RoutePolicy, Runtimes, Usage, compute_max_message_bytes, fetch_recovery_report, query_peer,
 };
 #[cfg(feature = "peers")]
 pub use processor_time::measure_processor_time;

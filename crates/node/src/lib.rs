@@ -52,8 +52,5 @@ mod vote_delays;
 mod work_queue;
 
 pub use clock::{CLOCK_ACCEPTANCE_DURATION, accept_wall_clock, read_cluster_time_us};
-pub use epochs::loading::{
-    fetch_all_proofs, fetch_node_epochs, find_own_member, merge_chains, remove_contradicted_epochs,
-    update_epoch_file, wait_for_member,
-};
+pub use epochs::loading::{fetch_node_epochs, merge_chains, update_epoch_file, wait_for_member};
 pub use startup::{create_storage_config, run_node};

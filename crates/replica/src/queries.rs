@@ -306,15 +306,6 @@ impl Replica {
                 QueryError::Pruned(format!("retention has pruned height {height}, or its loss was accepted"))
             }
             StorageError::NotHeld { height }
-                if self
-                    .chain
-                    .get_reader()
-                    .get_unconfirmed_block()
-                    .is_some_and(|(last_height, _)| height <= last_height) =>
-            {
-                QueryError::Unavailable(format!("the stored block at height {height} is not confirmed yet"))
-            }
-            StorageError::NotHeld { height }
                 if has_overlap(&self.chain.get_reader().list_awaited_ranges(), &(height..=height)) =>
             {
                 QueryError::Unavailable(format!("height {height} is not backfilled yet"))

@@ -110,6 +110,10 @@ pub fn copy_log(
     };
     let open_source = || open_source().and_then(include_last_segments);
     let mut source = open_source()?;
+    if let Some(height) = source.get_fork_height().filter(|_| !completeness.allows_gaps()) {
+        let reason = format!("the cluster's log has replaced its block at height {height}");
+        return Err(StorageError::Incomplete { path: source_directory.into(), reason });
+    }
     let destination = Directory::new(file_system.clone(), destination_directory);
     destination.create()?;
     let _lock = destination.lock()?;
@@ -201,8 +205,6 @@ fn copy_files(
     let (segments, snapshots) = (destination.join(SEGMENT_DIRECTORY), destination.join(SNAPSHOT_DIRECTORY));
     segments.create()?;
     snapshots.create()?;
-    let replaced_times = source.log.state.read().replaced_times.clone();
-    replaced_times.write_file(&segments, source.log.genesis.get_cluster_id())?;
     copy_segments(source, &segments, completeness)?;
     seal_journal_blocks(source, segments.clone())?;
     // The source's node may have pruned or repaired a segment meanwhile, so only the copy tells what it holds.

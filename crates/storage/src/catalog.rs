@@ -123,12 +123,9 @@ pub(crate) struct Segment {
 
 /// Segments in ascending order, none inside another. They overlap only in an archive directory that
 /// a node filled twice, for example after it lost its disk and backfilled.
-///
-/// Methods leave out the hidden segments, whose blocks are unconfirmed, unless they say otherwise.
 #[derive(Default)]
 pub(crate) struct Catalog {
     segments: Vec<Segment>,
-    hidden_height: u64,
     coalesced_ranges: Vec<HeldRange>,
     next_id: u64,
 }
@@ -162,26 +159,7 @@ fn extract_contained<T>(items: &mut Vec<T>, get_range: impl Fn(&T) -> HeldRange)
 
 impl Catalog {
     pub fn get_segments(&self) -> &[Segment] {
-        &self.segments[self.get_hidden_segments().len()..]
-    }
-
-    pub fn get_hidden_segments(&self) -> &[Segment] {
-        &self.segments[..self.segments.partition_point(|it| it.range.last_height <= self.hidden_height)]
-    }
-
-    /// Returns the last segment that ends below `height`, even if it is hidden.
-    pub fn find_stored_segment_below(&self, height: u64) -> Option<Segment> {
-        self.segments.iter().rfind(|segment| segment.range.last_height < height).copied()
-    }
-
-    /// Returns the highest unconfirmed height, or 0.
-    pub fn get_hidden_height(&self) -> u64 {
-        self.hidden_height
-    }
-
-    pub fn set_hidden_height(&mut self, height: u64) {
-        self.hidden_height = height;
-        self.replace_segments(&[], &[]);
+        &self.segments
     }
 
     pub fn get_ranges(&self) -> &[HeldRange] {

@@ -113,7 +113,7 @@ pub(crate) fn write_links(log_directory: &Directory, stored: &EpochChain, epochs
 
 /// Removes the links that no block up to `height` precedes. A cluster that is restored to that height would wait
 /// forever for the blocks up to a later boundary or base.
-pub(crate) fn truncate_links(mut chain: EpochChain, height: u64) -> EpochChain {
+pub fn truncate_links(mut chain: EpochChain, height: u64) -> EpochChain {
     chain.truncate_epochs(chain.find_epoch(height.saturating_add(1)));
     let is_reached =
         |link: &ChainLink| !matches!(link, ChainLink::Recovery(it) if it.proposal.base.height > height);

@@ -33,8 +33,6 @@ pub(crate) struct HistoryPolicy {
     pub quarantined_ranges: Vec<RangeInclusive<u64>>,
     /// Every height that the archive has had a file for.
     pub listed_archive_ranges: Vec<RangeInclusive<u64>>,
-    /// See [`LogReader::set_stated_times`].
-    pub stated_times_us: Vec<RangeInclusive<u64>>,
 }
 
 impl HistoryPolicy {
@@ -99,7 +97,7 @@ impl LogState {
     }
 
     fn list_awaited_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {
-        let stored = self.list_unconfirmed_ranges().into_iter().chain(self.policy.quarantined_ranges.clone());
+        let stored = self.policy.quarantined_ranges.clone();
         let lost = subtract_ranges(self.policy.unobtainable_ranges.clone(), stored);
         subtract_ranges(
             self.list_missing_ranges(genesis),
@@ -136,10 +134,9 @@ impl LogReader {
             has_retention: expiry_us.is_some(),
             expired_height: state.pruned_height,
             lifetime_ms: state.policy.find_lifetime_ms(),
-            unconfirmed_ranges: limit_ranges(state.list_unconfirmed_ranges()),
             unreadable_ranges: Vec::new(),
             awaited_ranges: limit_ranges(awaited_ranges),
-            replaced_times_us: state.replaced_times.0.clone(),
+            replaced_times_us: Vec::new(),
             log_start: None,
             peer_log_starts: Vec::new(),
         };

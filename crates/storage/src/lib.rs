@@ -32,7 +32,7 @@ pub use backup::{BackupSummary, Completeness, copy_log, create_backup};
 pub use cache::Cache;
 pub use catalog::HeldRange;
 pub use config::{RetentionConfig, StorageConfig, UnsignedAmnesiaPredicate, WatermarkConfig};
-pub use epochs::read_stored_epochs;
+pub use epochs::{read_stored_epochs, truncate_links};
 pub use error::{Result, StorageError};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{CrashMode, Fault, MemoryFileSystem};

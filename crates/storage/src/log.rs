@@ -1,7 +1,6 @@
 //! The state that the writer, the readers and the maintenance share, and cached access to the files.
 
-mod replaced_times;
-mod unconfirmed;
+mod fork;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -13,8 +12,6 @@ use attestlog_types::{Block, Genesis, Hash, Header};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use self::replaced_times::ReplacedTimes;
-pub(crate) use self::unconfirmed::{UnconfirmedBlock, UnconfirmedList};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};
 use crate::chain::{BlockSource, Chain, ChainEntry};
@@ -67,12 +64,8 @@ pub(crate) struct LogState {
     pub damage: BTreeMap<u64, DamageMark>,
     /// Segments that wait to be rewritten without their damaged parts.
     pub damaged_segments: Vec<Segment>,
-    pub unconfirmed: UnconfirmedList,
-    /// Whether the file is known to equal `unconfirmed`.
-    pub is_unconfirmed_list_stored: bool,
     pub fork_height: Option<u64>,
     pub replaced_segment_count: u64,
-    pub replaced_times: ReplacedTimes,
 }
 
 pub(crate) struct Log {
@@ -87,8 +80,6 @@ pub(crate) struct Log {
     lock: Option<DirectoryLock>,
     /// The last one written. Its lock orders the writes.
     pub stored_manifest: Mutex<Option<Manifest>>,
-    /// Likewise.
-    stored_replaced_times: Mutex<ReplacedTimes>,
     pub seal_queue: Mutex<SealQueue>,
     /// By background task, why its last step could not proceed.
     pub maintenance_problems: Mutex<BTreeMap<&'static str, String>>,
@@ -117,17 +108,9 @@ impl LogState {
             policy: HistoryPolicy::default(),
             damage: BTreeMap::new(),
             damaged_segments: Vec::new(),
-            unconfirmed: UnconfirmedList::default(),
-            is_unconfirmed_list_stored: true,
             fork_height: None,
             replaced_segment_count: 0,
-            replaced_times: ReplacedTimes::default(),
         }
-    }
-
-    /// Whether the block at `height` is unconfirmed, if it is stored.
-    pub fn is_hidden(&self, height: u64) -> bool {
-        height <= self.catalog.get_hidden_height()
     }
 
     /// Returns the journal's held final blocks, from the first whose header satisfies the monotonic `predicate`.
@@ -135,13 +118,11 @@ impl LogState {
         &self,
         predicate: impl Fn(&Header) -> bool,
     ) -> impl Iterator<Item = &ChainEntry> {
-        let entries =
-            self.chain.iter_final_from(move |header| !self.is_hidden(header.height) && predicate(header));
-        entries.filter(|entry| entry.source.is_some())
+        self.chain.iter_final_from(predicate).filter(|entry| entry.source.is_some())
     }
 
     pub fn holds_block(&self, height: u64) -> bool {
-        self.chain.find_final(height).is_some_and(|entry| entry.source.is_some() && !self.is_hidden(height))
+        self.chain.find_final(height).is_some_and(|entry| entry.source.is_some())
             || self.catalog.find_segment(height).is_some()
     }
 
@@ -258,7 +239,6 @@ impl Log {
             state: RwLock::new(state),
             lock,
             stored_manifest: Mutex::default(),
-            stored_replaced_times: Mutex::default(),
             seal_queue: Mutex::new(SealQueue::new(cache_bytes)),
             maintenance_problems: Mutex::default(),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),
@@ -267,8 +247,7 @@ impl Log {
             frame_headers: Mutex::new(Cache::new(cache_bytes / 8, 4 * frame_count)),
             frame_blocks: Mutex::new(Cache::new(cache_bytes / 8 * 3, frame_count)),
         };
-        log.load_unconfirmed_list();
-        log.load_replaced_times();
+        log.load_fork_height();
         log
     }
 

@@ -203,6 +203,11 @@ impl LogReader {
         }
     }
 
+    /// Counts the segments that this process has set aside. A change invalidates whatever is cached by height.
+    pub fn get_replaced_segment_count(&self) -> u64 {
+        self.log.state.read().replaced_segment_count
+    }
+
     /// Verifies the checksums of every segment and snapshot. They also cover the id indexes, which
     /// reading the blocks does not touch.
     pub fn verify_checksums(&self) -> Result<()> {
@@ -260,16 +265,6 @@ impl LogReader {
 
     /// Returns `None` if the journal does not hold the block.
     fn read_unsealed_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
-        let is_hidden = self.log.state.read().is_hidden(height);
-        if is_hidden { Ok(None) } else { self.read_final_journal_block(height) }
-    }
-
-    /// Like [`Self::read_block`], but also returns an unconfirmed block of the journal, which is sealed like any other.
-    pub fn read_block_to_seal(&self, height: u64) -> Result<Arc<Block>> {
-        self.read_final_journal_block(height)?.map_or_else(|| self.read_block(height), Ok)
-    }
-
-    fn read_final_journal_block(&self, height: u64) -> Result<Option<Arc<Block>>> {
         let state = self.log.state.read();
         let found =
             state.chain.find_final(height).and_then(|entry| Some((entry.hash, entry.source.clone()?)));
@@ -305,9 +300,6 @@ impl LogReader {
             return Ok((*self.log.genesis.get_header(), None));
         }
         let state = self.log.state.read();
-        if state.is_hidden(height) {
-            return Err(state.explain_absence(height));
-        }
         let sealed = Some(state.chain.get_sealed()).filter(|entry| entry.header.height == height);
         if let Some(entry) = state.chain.find_final(height).or(sealed) {
             return Ok((entry.header, entry.certificate.clone()));

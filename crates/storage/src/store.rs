@@ -99,6 +99,7 @@ fn open_directory(
     (state.condition, state.safety) = (replay.carried.condition, replay.carried.safety);
     state.apply_retention(config.retention.as_ref(), state.condition.into());
     let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
+    log.check_released_recovery()?;
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
     // Pruning writes the manifest, whose loss is evidence that the journal has yet to record.
     if prunes_first && !is_manifest_lost {

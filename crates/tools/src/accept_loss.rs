@@ -116,10 +116,6 @@ fn check_loss(
             !has_overlap(&stated.archived_ranges, heights),
             "the archive of {name} holds blocks of heights {first_height} to {last_height}"
         );
-        ensure!(
-            !has_overlap(&stated.unconfirmed_ranges, heights),
-            "{name} stores unconfirmed blocks of heights {first_height} to {last_height}; accept only the gap above them"
-        );
     }
     let final_height = holdings.values().map(|stated| stated.durable_height).max().unwrap_or(0);
     ensure!(*last_height <= final_height, "height {last_height} is above the final height {final_height}");

@@ -29,13 +29,11 @@ pub struct Holdings {
     pub expired_height: u64,
     /// How long the node keeps a block, in its log or its archive. `None` if it never discards one.
     pub lifetime_ms: Option<u64>,
-    /// The heights that the node stores below a gap, and hides until they are confirmed.
-    pub unconfirmed_ranges: Vec<RangeInclusive<u64>>,
     /// The heights whose files in the log or the archive are damaged, missing or unverified, which may pass.
     pub unreadable_ranges: Vec<RangeInclusive<u64>>,
     /// The heights that the node lacks, and expects to get by a backfill or a repair.
     pub awaited_ranges: Vec<RangeInclusive<u64>>,
-    /// The timestamps, in microseconds, of the blocks that an `attestlog recover` may have replaced.
+    /// Always empty.
     pub replaced_times_us: Vec<RangeInclusive<u64>>,
     /// The block of [`Self::find_start_height`], unless the node stores an older one that awaits a repair.
     pub log_start: Option<LogStart>,
@@ -77,8 +75,7 @@ impl Holdings {
 
     /// Makes a node whose log has forked claim nothing.
     pub fn withdraw_copies(&mut self) {
-        (self.held_ranges, self.archived_ranges) = Default::default();
-        (self.unconfirmed_ranges, self.replaced_times_us, self.log_start) = Default::default();
+        (self.held_ranges, self.archived_ranges, self.log_start) = Default::default();
     }
 
     /// Returns whether the node's log or archive holds any of `heights`.
@@ -97,8 +94,7 @@ impl Holdings {
             && self.lifetime_ms <= Some(PERMANENT_LIFETIME_MS)
             && [&self.held_ranges, &self.archived_ranges, &self.accepted_losses]
                 .into_iter()
-                .chain([&self.unconfirmed_ranges, &self.unreadable_ranges, &self.awaited_ranges])
-                .chain([&self.replaced_times_us])
+                .chain([&self.unreadable_ranges, &self.awaited_ranges])
                 .all(is_list_well_formed)
     }
 

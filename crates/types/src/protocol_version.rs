@@ -14,8 +14,6 @@ const MIN_VERSION: u16 = 2;
 pub const KEY_RENEWAL_VERSION: u16 = 3;
 /// From this version on, neither an expired neighbor in a keyed group nor a gateway's missing permission uses up an id.
 pub const UNUSED_IDS_VERSION: u16 = 3;
-/// Only releases that record each recovery can have run an epoch of this version or a later one.
-pub const RECORDED_RECOVERIES_VERSION: u16 = 3;
 
 #[cfg(feature = "fault-injection")]
 static IS_TEST_VERSION_ENABLED: AtomicBool = AtomicBool::new(false);

@@ -117,9 +117,7 @@ fn flipped_bits_in_segments_are_repaired() {
 /// Makes every peer lack `lost_heights`, although each states that it holds them.
 pub fn lose_heights(lost_heights: RangeInclusive<u64>) -> ReplyFilter {
     Box::new(move |_, request, reply| match (request, reply) {
-        (SyncRequest::Blocks { last_height, .. } | SyncRequest::BlockHash { height: last_height }, _)
-            if lost_heights.contains(&last_height) =>
-        {
+        (SyncRequest::Blocks { last_height, .. }, _) if lost_heights.contains(&last_height) => {
             Some(SyncReply::Unavailable)
         }
         (SyncRequest::Blocks { last_height, .. }, SyncReply::Blocks { mut blocks, .. })

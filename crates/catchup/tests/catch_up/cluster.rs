@@ -9,6 +9,7 @@ use attestlog_catchup::{
 use attestlog_consensus::{Input, StateSyncReason};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_storage::{CrashMode, MemoryFileSystem};
+use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::state::{CHUNK_ACCOUNTS, generate_accounts};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::wire::{Answer, LookupAnswer, Query, QueryError};
@@ -47,19 +48,10 @@ impl Cluster {
     /// Verifier 0 has the first `shared_count` blocks, and lacks the `missed_count` after them. The id window
     /// spans 20 blocks.
     pub fn new(shared_count: usize, missed_count: usize) -> Self {
-        Self::with_protocol_version(shared_count, missed_count, None)
-    }
-
-    pub fn with_protocol_version(
-        shared_count: usize,
-        missed_count: usize,
-        protocol_version: Option<u16>,
-    ) -> Self {
         let account_count = (CHUNK_COUNT - 1) * CHUNK_ACCOUNTS as u64 + 100;
         let keys = TestCluster::with_changes(&[1; 4], 1, account_count, |genesis| {
             (genesis.id_window_before_ms, genesis.id_window_after_ms, genesis.max_clock_skew_ms) =
                 (500, 1_500, 100);
-            genesis.protocol_version = protocol_version;
         });
         let start_node = |index: NodeIndex| Node::start(&keys, index, MemoryFileSystem::new(index.into()));
         let nodes: Vec<_> = keys.committee.get_nodes().map(start_node).collect();
@@ -108,7 +100,8 @@ impl Cluster {
         );
         let block = Arc::new(block.unwrap());
         assert_eq!(block.get_results().last() == Some(&ResultCode::Duplicate), repeated.is_some());
-        let certificate = self.keys.certify_header(block.get_header());
+        let committee = self.nodes[1].replica.get_committee();
+        let certificate = TestKeys::new(&self.keys).certify_header(&committee, block.get_header());
         self.nodes[1..].iter_mut().for_each(|node| node.apply_block(&block, &certificate));
         self.blocks.push((block, certificate));
     }
@@ -253,7 +246,10 @@ impl Cluster {
         let reader = &self.nodes[0].store.reader;
         for (block, _) in &self.blocks[..self.get_height() as usize] {
             assert_eq!(reader.read_block(block.get_height()).unwrap(), *block);
-            reader.read_finality_proof(block.get_height()).unwrap().verify(&self.keys.committee).unwrap();
+            reader
+                .get_epochs()
+                .verify_finality(&reader.read_finality_proof(block.get_height()).unwrap())
+                .unwrap();
         }
     }
 }

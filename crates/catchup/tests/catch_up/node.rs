@@ -10,7 +10,7 @@ use attestlog_storage::{MemoryFileSystem, StorageConfig, Store, open_store};
 use attestlog_types::record::Record;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::testing::TestCluster;
-use attestlog_types::{Block, Certificate, NodeIndex};
+use attestlog_types::{Block, Certificate, Membership, NodeIndex};
 
 pub struct Node {
     pub disk: MemoryFileSystem,
@@ -24,8 +24,9 @@ impl Node {
         let (genesis, config) = (&keys.genesis, StorageConfig::new_small(index.into()));
         let store = open_store(Arc::new(disk.clone()), Path::new("/data"), genesis.clone(), config).unwrap();
         let key = keys.node_keys[usize::from(index)].clone();
+        let own = keys.committee.get_node(index).clone();
         let replica = Arc::new(Replica::new(
-            attestlog_types::Membership::from_genesis(genesis.clone(), index, key),
+            Arc::new(Membership::new(store.reader.get_epochs(), None, false, own, key)),
             store.reader.clone(),
             &store.recovered,
         ));

@@ -18,8 +18,8 @@ use serde_json::json;
 
 use crate::output::{print_json, print_line};
 use crate::setup::list_member_warnings;
-pub use approval::sign_with_local_keys;
-use approval::{Approval, read_json_file, write_json_file};
+use approval::Approval;
+pub use approval::{read_json_file, sign_with_local_keys, write_json_file};
 pub use changes::{Changes, NewNode};
 use difference::list_differences;
 use proposal::ProposalFile;

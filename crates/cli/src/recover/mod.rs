@@ -1,131 +1,210 @@
-//! `attestlog recover`: lets a verifier that lost its vote record vote again without a handshake quorum.
+//! `attestlog recover`: starts a new incarnation of the log after a third or more of the stake has lost its disks.
 
-mod peers;
-mod sources;
-mod survey;
+mod files;
+mod local_nodes;
+mod lost_entries;
+mod reports;
+mod session;
+mod summary;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::ClusterDirectory;
-use attestlog_consensus::{create_recovery_records, is_unsigned_amnesiac};
-use attestlog_node::{create_storage_config, read_cluster_time_us, remove_contradicted_epochs};
-use attestlog_storage::{RealFileSystem, open_store};
-use attestlog_types::record::Record;
-use attestlog_types::{Role, get_view_epoch};
-use clap::Args;
-use serde_json::json;
+use clap::{Args, Subcommand};
 
-use crate::output::{print_json, print_line};
-use sources::{Sources, collect_epochs};
-use survey::Survey;
-
-/// Covers views that the verifier entered and no reachable node has heard of.
-const VIEW_MARGIN: u64 = 10;
+use files::{read_approvals, read_proposal, write_approvals, write_proposal};
+use local_nodes::{approve_request, list_local_verifiers, store_recovery};
+use session::Session;
+use summary::Summary;
 
 #[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct RecoverArguments {
-    /// The verifier, which must be stopped. Its data directory must be on this machine.
-    name: String,
+    #[command(subcommand)]
+    command: Option<RecoverCommand>,
+    /// Approve only for this verifier, which must be stopped. Repeat the command for others until a quorum has approved
+    /// [default: each stopped verifier whose key is in --dir].
+    name: Option<String>,
     /// The cluster directory.
-    #[arg(long)]
-    dir: PathBuf,
-    /// The highest view in which the verifier can have signed. Every view up to it is skipped, at about 50 ms
-    /// each [default: the highest view that a node proves, plus 10]
-    #[arg(long, value_name = "VIEW")]
-    last_view: Option<u64>,
-    /// Do not consult these nodes or their archives, and give up the blocks that only they hold. Every node that
-    /// neither answers nor has a readable data directory on this machine must be named.
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
-    without: Vec<String>,
-    /// Accept that a confirmed block can be replaced if none of the nodes that answer holds it. Without this,
-    /// the command only says what it would do.
+    #[arg(long, required = true)]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    exclusions: Exclusions,
+    /// Accept that a confirmed block is replaced if no consulted node holds it. Without this, the command only says what
+    /// it would do.
     #[arg(long)]
     accept_risk: bool,
+    /// Scripts for release 0.3.0 pass this. It has no effect, since each incarnation has its own views.
+    #[arg(long, hide = true)]
+    last_view: Option<u64>,
+    #[command(flatten)]
+    report: ReportArguments,
+}
+
+#[derive(Subcommand)]
+enum RecoverCommand {
+    /// Ask every node for its blocks, and write a proposal that keeps them all. It stops no verifier.
+    Propose {
+        /// The proposal to write.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// The cluster directory.
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        exclusions: Exclusions,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+    /// Show what a proposal keeps, and sign it for this directory's stopped verifiers. It works offline.
+    Approve {
+        proposal: PathBuf,
+        /// Sign only for these verifiers [default: each whose key is in --dir].
+        #[arg(long, value_name = "NAME", value_delimiter = ',')]
+        name: Vec<String>,
+        /// The approval to write. Without it, nothing is signed. A verifier that has signed never votes in the old log again.
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+        /// The cluster directory.
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+    /// Store the approvals of a quorum on this directory's stopped nodes, from which the others fetch them.
+    Submit {
+        proposal: PathBuf,
+        /// Files from `recover approve`.
+        approvals: Vec<PathBuf>,
+        /// The cluster directory.
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        report: ReportArguments,
+    },
+    /// Print the entries of an earlier data directory, backup or archive that the recovered log lacks, as JSON lines.
+    ListLost {
+        #[arg(value_name = "DIRECTORY")]
+        replaced_log: PathBuf,
+        /// The cluster directory.
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+#[derive(Args)]
+struct Exclusions {
+    /// Give up the blocks that only these nodes or their archives hold. Every node that neither answers nor has a
+    /// readable data directory on this machine must be named.
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    without: Vec<String>,
+}
+
+#[derive(Args)]
+struct ReportArguments {
+    /// An earlier data directory, backup or archive, in which to look for lost entries. Repeatable.
+    #[arg(long, value_name = "DIRECTORY")]
+    replaced_log: Vec<PathBuf>,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
 }
 
 pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
-    let (directory, name) = (ClusterDirectory::open(&arguments.dir)?, &arguments.name);
-    let mut epochs = collect_epochs(&directory, name, &arguments.without)?;
-    ensure!(
-        directory.find_member(&epochs, name).is_ok_and(|it| it.role == Role::Verifier),
-        "the cluster has no verifier named {name:?}; other roles need no recovery"
-    );
-    // A verifier of another machine must not get a data directory here.
-    directory.load_node_key(name)?;
-    // The first opening after a restore decides by the node's retention which blocks to backfill.
-    let (path, config) =
-        (directory.get_data_directory(name)?, create_storage_config(&directory.load_node_config(name)?));
-    let config = config.with_watermark_in(&directory.get_node_directory(name), is_unsigned_amnesiac);
-    let mut store = open_store(Arc::new(RealFileSystem), &path, epochs.get_genesis().clone(), config)
-        .with_context(|| format!("cannot open the data directory of {name}, which must be stopped"))?;
-
-    remove_contradicted_epochs(&mut epochs, &store.reader);
-    let sources = Sources::new(&directory, epochs, &store.recovered.final_header, name, &arguments.without)?;
-    let membership = &sources.membership;
-    let mut survey = Survey::collect(&directory, &sources, &store.recovered)?;
-    ensure!(
-        survey.has_running_node() || arguments.last_view.is_some(),
-        "no node is reachable; start the nodes that still have their disks, or pass --last-view"
-    );
-    let (view_holder, view) = survey.get_highest_view();
-    let (last_view, basis) = match arguments.last_view {
-        Some(last_view) => (last_view, "from --last-view".to_owned()),
-        None => (view.saturating_add(VIEW_MARGIN), format!("{view_holder} proves view {view}")),
-    };
-    ensure!(
-        last_view >= view,
-        "--last-view is {last_view}, but the log of {view_holder} reaches view {view}"
-    );
-
-    let epoch = membership.committee.epoch;
-    ensure!(
-        get_view_epoch(last_view.saturating_add(VIEW_MARGIN)) == epoch,
-        "--last-view is {last_view}, which leaves no view of epoch {epoch}"
-    );
-
-    survey.check_all_consulted()?;
-    survey.check_single_log()?;
-    let lock = survey.select_lock()?;
-    let (height, holder) =
-        lock.as_ref().map_or((0, name), |lock| (lock.certificate.vote.height, &lock.holder));
-    survey.check_executable(&directory)?;
-    survey.check_no_block_above(height)?;
-    let unreachable_nodes = &sources.excluded_names;
-    let plan = format!("after view {last_view} ({basis}), from height {height} (held by {holder})");
-    let unreachable = match &unreachable_nodes[..] {
-        [] => "Every node was consulted".to_owned(),
-        names => format!("These nodes were not consulted: {}", names.join(", ")),
-    };
-    ensure!(
-        arguments.accept_risk,
-        "{name} would vote again {plan}. Any confirmed block above that height would be replaced. {unreachable}. \
-         Repeat this command with --accept-risk"
-    );
-    // A node that missed the recovery can then tell its replaced blocks, even after all others have pruned those heights.
-    let cluster_time_us = read_cluster_time_us(&directory.get_node_directory(name)).unwrap_or(0);
-    let now_us = cluster_time_us.max(UNIX_EPOCH.elapsed()?.as_micros() as u64);
-    store.maintenance.record_recovery(survey.find_kept_timestamp_us(lock.as_ref()), now_us)?;
-    let proofs = membership.epochs.get_proofs(store.reader.get_epochs().get_latest().epoch);
-    let blocks = lock.iter().flat_map(|lock| &lock.blocks).cloned().map(Record::Block);
-    let certificate = lock.as_ref().map(|lock| &lock.certificate);
-    let safety_records = create_recovery_records(&store.recovered.safety, last_view, certificate);
-    let records = blocks.chain(proofs.iter().cloned().map(Record::Epoch)).chain(safety_records);
-    store.writer.append(&records.collect::<Vec<_>>())?;
-    store.writer.sync()?;
-    if arguments.json {
-        return print_json(&json!({
-            "name": name,
-            "last_view": last_view,
-            "height": height,
-            "holder": holder,
-            "unreachable_nodes": unreachable_nodes,
-        }));
+    let Some(command) = &arguments.command else { return recover_local_verifiers(arguments) };
+    match command {
+        RecoverCommand::Propose { output, dir, exclusions, report } => {
+            let session = Session::open(ClusterDirectory::open(dir)?, &exclusions.without, None)?;
+            ensure!(session.survey.find_live_incarnation().is_none(), summary::NOT_NEEDED);
+            let kept = session.select_kept_log()?;
+            let request = session.create_request(&kept)?;
+            let summary = session.summarize(&kept, &report.replaced_log)?.with_request(&request);
+            write_proposal(output, &request)?;
+            summary.print(
+                report.json,
+                "Send the proposal to the operator of each verifier, for `attestlog recover approve`",
+            )
+        }
+        RecoverCommand::Approve { proposal, name, output, dir, report } => {
+            let directory = ClusterDirectory::open(dir)?;
+            let request = read_proposal(proposal, &directory)?;
+            let summary = Summary::from_request(&request, &report.replaced_log)?;
+            let Some(output) = output else { return summary.print(report.json, "To sign it, add --output") };
+            let verifiers = list_local_verifiers(&directory, request.epochs.get_latest(), name)?;
+            let approvals = verifiers.iter().map(|node| approve_request(&directory, &request, *node));
+            let approvals = approvals.collect::<Result<Vec<_>>>()?;
+            write_approvals(output, &request, &approvals)?;
+            let advice =
+                "Send the approval to whoever runs `attestlog recover submit`, and start the verifiers";
+            summary.with_approvals(&request, &approvals).print(report.json, advice)
+        }
+        RecoverCommand::Submit { proposal, approvals, dir, report } => {
+            let directory = ClusterDirectory::open(dir)?;
+            let request = read_proposal(proposal, &directory)?;
+            let approvals = read_approvals(approvals, &request)?;
+            let summary =
+                Summary::from_request(&request, &report.replaced_log)?.with_approvals(&request, &approvals);
+            ensure!(summary.has_quorum(), "{}", summary.describe_approvals());
+            let names = store_recovery(&directory, &request.complete_chain(approvals)?, |_| true)?;
+            summary.print_completion(report.json, &names)
+        }
+        RecoverCommand::ListLost { replaced_log, dir } => {
+            lost_entries::print_lost_entries(&ClusterDirectory::open(dir)?, replaced_log)
+        }
     }
-    print_line(format!("{name} will vote {plan}. {unreachable}. Start {name} now"))
+}
+
+/// Proposes, or continues the proposal that others have approved, and submits it once a quorum has.
+fn recover_local_verifiers(arguments: &RecoverArguments) -> Result<()> {
+    let RecoverArguments { name, dir, exclusions, accept_risk, report, .. } = arguments;
+    let directory = ClusterDirectory::open(dir.as_ref().context("--dir is required")?)?;
+    let session = Session::open(directory.clone(), &exclusions.without, name.as_deref())?;
+    let (survey, committee) = (&session.survey, session.survey.get_epochs().get_latest());
+    if let Some(incarnation) = survey.find_live_incarnation() {
+        return summary::print_live_incarnation(survey, incarnation, report.json);
+    }
+    let kept = session.select_kept_log()?;
+    let mut verifiers = list_local_verifiers(&directory, committee, name.as_slice())?;
+    verifiers.retain(|node| !session.is_running(&committee.get_node(*node).name));
+    ensure!(!verifiers.is_empty(), "{} must be stopped to approve", name.as_deref().unwrap_or("a verifier"));
+    let summary = session.summarize(&kept, &report.replaced_log)?;
+    if !accept_risk {
+        bail!("{}. Repeat this command with --accept-risk", summary.list_sentences().join(". "));
+    }
+
+    let is_excluded = |node| survey.get_excluded_names().contains(&committee.get_node(node).name);
+    let (excluded, consulted): (Vec<_>, Vec<_>) = verifiers.iter().partition(|node| is_excluded(**node));
+    let (request, approvals) = match survey.find_pending_request(&kept, &consulted) {
+        Some(pending) => pending,
+        None => (session.create_request(&kept)?, Vec::new()),
+    };
+    let mut approvals = BTreeMap::from_iter(approvals.into_iter().map(|it| (it.verifier, it)));
+    let has_quorum = |approvals: &BTreeMap<_, _>| {
+        committee.is_quorum(approvals.keys().map(|it| committee.get_stake(*it)).sum())
+    };
+    let mut refusals = Vec::new();
+    for node in consulted.into_iter().chain(excluded) {
+        let is_listed = request.proposal.find_disk_nonce(node).is_some();
+        if is_listed && !(is_excluded(node) && has_quorum(&approvals)) {
+            match approve_request(&directory, &request, node) {
+                Ok(approval) => drop(approvals.insert(node, approval)),
+                Err(error) => refusals.push(format!("{error:#}")),
+            }
+        }
+    }
+    let is_complete = has_quorum(&approvals);
+    ensure!(is_complete || refusals.is_empty(), "{}", refusals.join(". "));
+    refusals.iter().for_each(|refusal| tracing::warn!("{refusal}"));
+    let approvals = Vec::from_iter(approvals.into_values());
+    let summary = summary.with_request(&request).with_approvals(&request, &approvals);
+    if !is_complete {
+        return summary
+            .print(report.json, "Start the stopped verifiers, and run this command for another one");
+    }
+    let is_recipient =
+        |name: &str| !survey.get_excluded_names().contains(name) || summary.is_approved_by(name);
+    let names = store_recovery(&directory, &request.complete_chain(approvals)?, is_recipient)?;
+    summary.print_completion(report.json, &names)
 }

@@ -17,6 +17,7 @@ use super::budgets::{PeerBudgets, Usage};
 use super::lane::{Lane, LaneCounters};
 use super::link::Link;
 use super::queries::{PeerQuery, QUERY_BUDGET, send_answer};
+use super::recovery_report::send_report;
 use super::{PeerConfig, PeerHandler, Runtimes};
 use crate::dissemination::{RelayGroups, SessionId};
 use crate::error::{ConnectError, Rejection, StartError};
@@ -35,6 +36,8 @@ pub(super) enum PeerRequest {
     },
     /// One frame follows the reply, and the connection ends.
     Query(PeerQuery),
+    /// Likewise.
+    RecoveryReport,
 }
 
 struct Peer {
@@ -86,6 +89,8 @@ pub(super) struct Mesh {
     pub broadcaster: Broadcaster,
     pub budgets: PeerBudgets,
     pub query_budget: Mutex<Budget>,
+    /// Held while a recovery report is read and sent.
+    pub report_lock: tokio::sync::Mutex<()>,
     cluster_id: Hash,
     start: Instant,
     session: SessionId,
@@ -108,6 +113,7 @@ impl Mesh {
             )?),
             broadcaster: Broadcaster::new(&config, session),
             budgets: PeerBudgets::new(&config.roster.nodes, config.node),
+            report_lock: Default::default(),
             query_budget: Mutex::new(QUERY_BUDGET),
             cluster_id: config.roster.nodes.get_cluster_id(),
             start: Instant::now(),
@@ -243,6 +249,7 @@ impl Mesh {
         enum Admitted {
             Link(NodeIndex, Lane),
             Query(Vec<u8>),
+            RecoveryReport,
         }
         let admit = |key: Option<PublicKey>, request| {
             let key = key.ok_or(Rejection::MalformedHello)?;
@@ -259,6 +266,11 @@ impl Mesh {
                     peer.map(|it| Admitted::Link(it, lane))
                 }
                 PeerRequest::Query(query) => self.handler.answer_query(&key, query).map(Admitted::Query),
+                // A report holds blocks, which a retired key must not read.
+                PeerRequest::RecoveryReport => {
+                    let is_member = self.get_roster().find_key_owner(&key).is_some();
+                    (is_member && !self.is_retired_key(Some(key))).then_some(Admitted::RecoveryReport)
+                }
             };
             Ok((self.session, admitted.ok_or(Rejection::UnknownNode(key))?))
         };
@@ -273,6 +285,7 @@ impl Mesh {
                 Ok(())
             }
             (stream, Admitted::Query(answer)) => send_answer(&self, stream, answer).await,
+            (stream, Admitted::RecoveryReport) => send_report(self, stream).await,
         }
     }
 

@@ -8,6 +8,7 @@ mod link;
 mod mesh;
 mod queries;
 mod reader;
+mod recovery_report;
 mod route;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use tokio::task::JoinSet;
 pub use budgets::{BudgetStatistics, Usage, compute_max_message_bytes};
 pub use lane::{Lane, LaneStatistics};
 pub use queries::{PeerQuery, query_peer};
+pub use recovery_report::fetch_recovery_report;
 pub use route::{Route, RoutePolicy};
 
 use crate::descriptors::DescriptorBudget;
@@ -86,6 +88,11 @@ pub trait PeerHandler: Send + Sync + 'static {
     /// Answers `query_peer`. Returns `None` to refuse `key`, which can be anybody's.
     fn answer_query(&self, _key: &PublicKey, _query: PeerQuery) -> Option<Vec<u8>> {
         None
+    }
+
+    /// Answers `fetch_recovery_report`. It may block.
+    fn encode_recovery_report(&self) -> Vec<u8> {
+        Vec::new()
     }
 
     /// `from` is authenticated. A disseminated payload arrives from its origin, on Control or Bulk.

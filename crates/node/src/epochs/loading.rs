@@ -66,7 +66,7 @@ fn save_epochs(directory: &ClusterDirectory, name: &str, epochs: &EpochChain) {
 pub fn fetch_node_epochs(directory: &ClusterDirectory, name: &str) -> Result<EpochChain> {
     let mut epochs = update_epoch_file(directory, name)?;
     if find_own_member(directory, &epochs, name).is_err() && directory.get_node_key_path(name).exists() {
-        fetch_all_proofs(directory, name, &mut epochs, &[])?;
+        fetch_all_proofs(directory, name, &mut epochs)?;
         save_epochs(directory, name, &epochs);
     }
     Ok(epochs)
@@ -107,7 +107,7 @@ pub fn load_membership(directory: &ClusterDirectory, name: &str, store: &Store) 
     remove_contradicted_epochs(&mut epochs, reader);
     wait_for_proofs("the epoch of this node's log", || {
         if !reaches_head(&epochs) && !reaches_head(&stored) {
-            fetch_all_proofs(directory, name, &mut epochs, &[])?;
+            fetch_all_proofs(directory, name, &mut epochs)?;
             remove_contradicted_epochs(&mut epochs, reader);
         }
         Ok((reaches_head(&epochs) || reaches_head(&stored)).then_some(()))
@@ -196,7 +196,7 @@ fn check_epochs_are_current(
 }
 
 /// Removes the epochs of another log than that of `reader`, unless that log or the checkpoint has them already.
-pub fn remove_contradicted_epochs(epochs: &mut EpochChain, reader: &LogReader) {
+fn remove_contradicted_epochs(epochs: &mut EpochChain, reader: &LogReader) {
     let checkpoint_epoch = epochs.get_required_checkpoint().map_or(0, |checkpoint| checkpoint.epoch);
     let proofs = epochs.get_proofs(reader.get_epochs().get_latest().epoch.max(checkpoint_epoch));
     let head = reader.get_final_header();
@@ -236,19 +236,14 @@ pub fn find_own_member(
     bail!("the key of {name} is not {expected}, which it has in epoch {} of the cluster", latest.epoch)
 }
 
-/// Extends `epochs` with the links of the most advanced node but `excluded_names`. It authenticates as the node `name`.
-pub fn fetch_all_proofs(
-    directory: &ClusterDirectory,
-    name: &str,
-    epochs: &mut EpochChain,
-    excluded_names: &[String],
-) -> Result<()> {
+/// Extends `epochs` with the links of the most advanced node. It authenticates as the node `name`.
+fn fetch_all_proofs(directory: &ClusterDirectory, name: &str, epochs: &mut EpochChain) -> Result<()> {
     let key = find_own_member(directory, epochs, name)
         .map(|(_, key)| key)
         .or_else(|_| directory.load_node_key(name))?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     loop {
-        let addresses = list_known_addresses(directory, epochs, excluded_names);
+        let addresses = list_known_addresses(directory, epochs, &[]);
         let keys = list_request_keys(directory, epochs, name, &key);
         let mut replies = runtime.block_on(fetch_links(addresses, epochs, &keys));
         replies.dedup();

@@ -50,8 +50,7 @@ fn falsify_reply(context: &mut Context, mut reply: SyncReply) -> Option<SyncRepl
             blocks[0] =
                 context.build_block(header.parent_hash, header.timestamp_us + 1, &[])?.as_bytes().clone();
         }
-        SyncReply::BlockHash(hash) => hash.0[0] ^= 1,
-        SyncReply::Holdings(_) | SyncReply::ArchiveHeight(_) | SyncReply::Unavailable => return None,
+        SyncReply::Holdings(_) | SyncReply::Unavailable => return None,
     }
     Some(reply)
 }

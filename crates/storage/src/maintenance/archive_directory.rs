@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::holdings::subtract_ranges;
-use attestlog_types::{Certificate, Hash, Header};
+use attestlog_types::{Certificate, Hash, Header, VerifyError};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::{Context, DAMAGE_PAUSE, compute_delay, compute_listing_interval};
 use crate::catalog::{HeldRange, SEGMENT_DIRECTORY, coalesce_ranges, list_segments};
 use crate::container::{ContainerReader, ContainerWriter, Footer};
-use crate::epochs::{read_epochs, truncate_links, write_links};
+use crate::epochs::{check_survival, read_epochs, truncate_links, write_links};
 use crate::error::{Result, StorageError, format_heights};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
@@ -46,22 +46,13 @@ impl ArchiveSegments {
         Ok((frame.headers[frame.get_index(height)], frame.find_certificate(height).cloned()))
     }
 
-    /// Returns the height of a block of `run` whose timestamp is in one of `times_us`.
-    fn find_block_in_times(&self, run: &HeldRange, times_us: &[RangeInclusive<u64>]) -> Result<Option<u64>> {
-        let overlaps_run = |it: &&RangeInclusive<u64>| {
-            *it.start() <= run.last_timestamp_us && *it.end() >= run.first_timestamp_us
+    /// Returns the last certificate of `run`, unless its last segment has none.
+    fn find_last_certificate(&self, run: &HeldRange) -> Result<Option<Certificate>> {
+        let Some(range) = self.ranges.iter().rfind(|it| it.last_height == run.last_height) else {
+            return Ok(None);
         };
-        for times_us in times_us.iter().filter(overlaps_run) {
-            let start_us = run.first_timestamp_us.max(*times_us.start());
-            let mut ranges = self.ranges.iter().filter(|it| it.first_height >= run.first_height);
-            let Some(range) = ranges.find(|it| it.last_timestamp_us >= start_us) else { continue };
-            let file = SegmentFile::open(&self.directory, *range, OpenMode::Read, self.cluster_id)?;
-            let frame = file.read_headers(file.find_frame(|frame| frame.last_timestamp_us >= start_us))?;
-            if let Some(header) = frame.headers.iter().find(|it| times_us.contains(&it.timestamp_us)) {
-                return Ok(Some(header.height));
-            }
-        }
-        Ok(None)
+        let file = SegmentFile::open(&self.directory, *range, OpenMode::Read, self.cluster_id)?;
+        Ok(file.find_last_certified_header()?.map(|last| last.certificate))
     }
 
     /// Returns the blocks of one frame up to `last_height`, with their kept certificates.
@@ -231,7 +222,7 @@ impl ArchiveDirectory {
         write_links(&self.directory, &read_epochs(&self.directory, context.log.genesis.clone()), &epochs)
     }
 
-    /// Records a durable copy of a segment of the log, and stores the replaced times.
+    /// Records a durable copy of a segment of the log.
     pub fn add_segment(&mut self, context: &Context, added: HeldRange) -> Result<()> {
         self.failures.remove(&added.get_heights().into_inner());
         let contains = |outer: &HeldRange, inner: &HeldRange| {
@@ -250,12 +241,7 @@ impl ArchiveDirectory {
         self.listed_heights = subtract_ranges(self.listed_heights.drain(..).chain([added.get_heights()]), []);
         // Pruning must go on if the data disk is full. `check_files` tries again, and reports a failure.
         let _ = self.store_record(context);
-        self.compare_with_log(context)?;
-        if self.segments.ranges.last().is_some_and(|last| last.last_height == added.last_height) {
-            let replaced_times = context.log.state.read().replaced_times.clone();
-            replaced_times.write_file(&self.segments.directory, self.segments.cluster_id)?;
-        }
-        Ok(())
+        self.compare_with_log(context)
     }
 
     /// Copies the blocks that follow `height` up to the next certificate, unless the archive has them, and returns the
@@ -297,6 +283,9 @@ impl ArchiveDirectory {
     fn list_confirmed_runs(&self, context: &Context) -> Result<Vec<HeldRange>> {
         let (held_ranges, mut confirmed) = (context.reader.get_ranges(), Vec::<HeldRange>::new());
         for mut run in self.list_runs().into_iter().rev() {
+            if let Some(height) = self.find_replaced_height(context, &run)? {
+                return Err(StorageError::ForeignArchive { path: self.directory.path.clone(), height });
+            }
             let held = held_ranges.iter().rfind(|held| held.first_height <= run.last_height + 1);
             let height = held.map_or(0, |held| held.last_height.min(run.last_height + 1));
             // The log's own damage is reported elsewhere.
@@ -312,17 +301,6 @@ impl ArchiveDirectory {
                     });
                 }
                 run.extend_to(&HeldRange::from_header(&archived));
-            } else if let Some(height) =
-                self.segments.find_block_in_times(&run, &context.reader.list_replaced_times())?
-            {
-                return Err(StorageError::ForeignArchive { path: self.directory.path.clone(), height });
-            } else if self
-                .segments
-                .find_block_in_times(&run, &context.reader.list_doubtful_times())?
-                .is_some()
-            {
-                // One peer's statement must not suspend the pruning.
-                continue;
             } else if run.last_height > context.reader.get_pruned_height()
                 && confirmed.last().is_none_or(|higher| higher.first_height > self.sealed_height)
             {
@@ -333,6 +311,25 @@ impl ArchiveDirectory {
         }
         confirmed.reverse();
         Ok(confirmed)
+    }
+
+    /// Returns the height of a block of `run` that a recovery has replaced, or that is of an abandoned incarnation.
+    fn find_replaced_height(&self, context: &Context, run: &HeldRange) -> Result<Option<u64>> {
+        let epochs = context.reader.get_epochs();
+        let certificate = match self.segments.find_last_certificate(run) {
+            // The scrubber reports it.
+            Err(error) if error.is_damage() => None,
+            result => result?,
+        };
+        Ok(certificate
+            .filter(|it| match check_survival(&epochs, it) {
+                // A log that is behind may not have entered that incarnation yet.
+                Err(VerifyError::UnknownIncarnation(_)) => {
+                    it.vote.height <= context.reader.get_final_height()
+                }
+                result => result.is_err(),
+            })
+            .map(|it| it.vote.height))
     }
 
     /// Moves the archive's final height to `height`, if a certificate is there to end it.

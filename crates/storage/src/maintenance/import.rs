@@ -1,6 +1,6 @@
 //! Fills gaps in the log with blocks from peers.
 
-mod confirmation;
+mod conflicts;
 
 use std::collections::BTreeMap;
 
@@ -43,7 +43,7 @@ pub(super) fn verify_history(
     let (height, is_certified) = (last.get_header().height, certificates.last().is_some_and(Option::is_some));
     match reader.read_block_hash(height) {
         Ok(hash) if hash == last.get_header().compute_hash() => Ok(()),
-        // A replaced log has valid certificates too.
+        // Retired keys can certify another block.
         Ok(hash) if height <= reader.get_final_height() => {
             Err(create_error(format!("the final log has block {hash} at height {height}")))
         }
@@ -85,15 +85,10 @@ pub(super) fn store_history(
     pool.install(|| parts.zip(TEMPORARY_STEMS).try_for_each(store))
 }
 
-/// Compares the ends of `blocks`, and the unconfirmed blocks among their heights, with what is stored.
+/// Compares the ends of `blocks` with what is stored.
 fn check_adjacent_blocks(context: &Context, blocks: &[EncodedBlock]) -> Result<()> {
     let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
     context.set_aside_unlinked_child(last.get_header())?;
-    for header in blocks.iter().rev().map(EncodedBlock::get_header) {
-        if context.reader.get_unconfirmed_block().is_some_and(|(height, _)| height == header.height) {
-            context.apply_certified_hash(header.height, header.compute_hash())?;
-        }
-    }
     let first = first.get_header();
     first
         .height
@@ -113,9 +108,7 @@ fn store_blocks(
         for (block, certificate) in blocks.iter().zip(find_certificates(blocks, certificates)) {
             let height = block.get_header().height;
             let is_sealing = sealing_range.is_some_and(|range| range.get_heights().contains(&height));
-            let state = context.log.state.read();
-            let is_stored = state.is_hidden(height) || state.holds_block(height);
-            drop(state);
+            let is_stored = context.log.state.read().holds_block(height);
             if !is_sealing && !is_stored {
                 writer.add_block(block.clone(), certificate.cloned())?;
             }

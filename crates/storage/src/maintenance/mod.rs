@@ -142,6 +142,7 @@ impl Maintenance {
     ) -> Result<Self> {
         let (log, config) = (reader.log.clone(), Arc::new(config));
         let mut context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
+        context.set_aside_replaced_downloads()?;
         let tasks = Tasks {
             sealer: seal::Sealer::new(&context),
             merger: merge::Merger::default(),

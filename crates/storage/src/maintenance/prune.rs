@@ -74,9 +74,6 @@ impl Pruner {
         if !std::mem::replace(&mut self.has_run, true) {
             self.plan_refill(context);
         }
-        // Pruning must go on if the disk is full. The next step writes the times again.
-        let cause = context.reader.resolve_recovery_instants().err().map(|error| error.to_string());
-        context.reader.set_maintenance_problem("recording the replaced times", cause);
         let discarded_height = context.log.state.write().policy.discarded_height.take();
         if let Some(pruned_height) =
             discarded_height.filter(|height| *height > context.manifest.pruned_height)
@@ -124,7 +121,6 @@ impl Pruner {
                 archive.seal_up_to(certified_height)?;
             }
         }
-        let _ = context.reader.record_early_pauses(segment.range);
         remove_segment(context, segment, pruned_height)?;
         Ok(Duration::ZERO)
     }

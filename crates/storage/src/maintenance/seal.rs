@@ -75,9 +75,8 @@ impl Sealer {
             {
                 self.writer.finish_segment()?;
             } else {
-                let read_block = || {
-                    context.reader.read_block_to_seal(entry.header.height).map(|block| block.as_ref().into())
-                };
+                let read_block =
+                    || context.reader.read_block(entry.header.height).map(|block| block.as_ref().into());
                 match queued.map_or_else(read_block, Ok) {
                     // The entry has lost its source now. A backfill will replace the block.
                     Err(error) if error.is_damage() => continue,
