@@ -18,9 +18,15 @@ from local_cluster import make_transfer
 
 from harness.cluster import wait_until
 
+
+def parse_steps(text):
+    """Returns each shell block of a page by the comment in its first line."""
+    return dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
+
+
 GUIDE = (REPOSITORY / "docs" / "operations.md").read_text()
 MEMBERSHIP_GUIDE = (REPOSITORY / "docs" / "membership.md").read_text()
-GUIDE_STEPS = dict(re.findall(r"^```sh\n# ([^\n]*)\n(.*?)^```", GUIDE + MEMBERSHIP_GUIDE, re.MULTILINE | re.DOTALL))
+GUIDE_STEPS = parse_steps(GUIDE + MEMBERSHIP_GUIDE)
 PORT = 7400
 ACCOUNTS = "id,currency,balance,kind\n1,KES,-1000000,issuer\n2,KES,1000000,wallet\n3,KES,0,wallet\n"
 
