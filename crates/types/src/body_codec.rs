@@ -79,7 +79,13 @@ pub(crate) fn take_run<'a>(
     operations: &mut Vec<Operation>,
 ) -> Result<(RunDecoder, RunSuffix<'a>), DecodeError> {
     let (mut decoder, first_index) = (RunDecoder::start_run(input, may_hold_expiries)?, operations.len());
-    operations.reserve(usize::from(decoder.remaining_count).min(input.len() / Operation::MIN_ENCODED_BYTES));
+    let count = usize::from(decoder.remaining_count).min(input.len() / Operation::MIN_ENCODED_BYTES);
+    // `reserve` would allocate four operations for an envelope of one.
+    if first_index == 0 {
+        operations.reserve_exact(count)
+    } else {
+        operations.reserve(count)
+    }
     // Runs of unkeyed transfers, which are most, need no second pass.
     let mut is_plain = !decoder.is_expiry_run;
     while decoder.remaining_count > 0 {

@@ -1,5 +1,6 @@
 //! One signature over one or more operations.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,11 +30,30 @@ pub const ENVELOPE_WEIGHT: usize = 15;
 const BYTES_PER_WEIGHT: usize = crate::MAX_BLOCK_BODY_BYTES / crate::MAX_BLOCK_ENTRIES;
 
 /// A well-formed envelope, whose signature and `AddSigner` keys may not have been verified. Cloning is cheap.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Envelope {
     bytes: Bytes,
     signer: SignerIndex,
+    /// Envelopes that were decoded together share it, and each has its `range`.
     operations: Arc<Vec<Operation>>,
+    range: Range<usize>,
+}
+
+/// The bytes determine the other fields.
+impl PartialEq for Envelope {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Envelope {}
+
+impl std::fmt::Debug for Envelope {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (formatter.debug_struct("Envelope").field("bytes", &self.bytes).field("signer", &self.signer))
+            .field("operations", &self.get_operations())
+            .finish()
+    }
 }
 
 impl Envelope {
@@ -73,12 +93,12 @@ impl Envelope {
         encode_run(signer, operations.iter(), attachment, &mut bytes);
         let signature = key.sign_digest(&genesis.compute_signing_digest(&Domain::ENVELOPE, &bytes));
         bytes.extend_from_slice(&signature.0);
-        Ok(Self { bytes: bytes.into(), signer, operations: Arc::new(operations) })
+        Ok(Self { bytes: bytes.into(), signer, range: 0..operations.len(), operations: Arc::new(operations) })
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
         let envelope = Self::decode_without_key_checks(bytes)?;
-        check_signer_keys(&envelope.operations).map(|()| envelope)
+        check_signer_keys(envelope.get_operations()).map(|()| envelope)
     }
 
     /// Leaves `check_added_signers` to the caller, for after the signature is verified. So does the borsh decoding.
@@ -89,14 +109,34 @@ impl Envelope {
         if !input.is_empty() {
             return Err(DecodeError::new(format!("{} bytes follow the envelope", input.len())));
         }
-        Ok(Self { bytes, signer, operations: Arc::new(operations) })
+        Ok(Self { bytes, signer, range: 0..operations.len(), operations: Arc::new(operations) })
+    }
+
+    /// Decodes consecutive envelopes, like `decode_without_key_checks`. They share two allocations.
+    pub fn decode_concatenated(bytes: Bytes) -> Result<impl ExactSizeIterator<Item = Self>, DecodeError> {
+        let (mut input, mut operations, mut spans) = (&bytes[..], Vec::new(), Vec::new());
+        while !input.is_empty() {
+            let (first_byte, first_operation) = (bytes.len() - input.len(), operations.len());
+            let signer = take_run(&mut input, false, &mut operations)?.0.signer;
+            spans.push((signer, first_byte..bytes.len() - input.len(), first_operation..operations.len()));
+        }
+        let operations = Arc::new(operations);
+        Ok(spans.into_iter().map(move |(signer, byte_range, range)| Self {
+            bytes: bytes.slice(byte_range),
+            signer,
+            operations: operations.clone(),
+            range,
+        }))
     }
 
     /// Checks the keys of the `AddSigner` operations, for a signer with `permissions`. Every node must check each
     /// key even if the operation is rejected, so a signer who may not add any is limited to a few.
     pub fn check_added_signers(&self, permissions: Permissions) -> Result<(), DecodeError> {
-        let count =
-            self.operations.iter().filter(|operation| operation.kind == OperationKind::AddSigner).count();
+        let count = self
+            .get_operations()
+            .iter()
+            .filter(|operation| operation.kind == OperationKind::AddSigner)
+            .count();
         match count {
             0 => Ok(()),
             _ if count > MAX_UNPERMITTED_SIGNERS && !permissions.contains(Permissions::ADMINISTER) => {
@@ -105,31 +145,32 @@ impl Envelope {
                     self.signer
                 )))
             }
-            _ => check_signer_keys(&self.operations),
+            _ => check_signer_keys(self.get_operations()),
         }
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
     }
 
+    #[inline]
     pub fn get_signer(&self) -> SignerIndex {
         self.signer
     }
 
+    #[inline]
     pub fn get_operations(&self) -> &[Operation] {
-        &self.operations
+        &self.operations[self.range.clone()]
     }
 
     pub fn get_attachment(&self) -> Option<&[u8]> {
-        find_attachment(&self.bytes, &self.operations[0])
+        find_attachment(&self.bytes, &self.get_operations()[0])
     }
 
     /// Returns what the envelope counts for in credits, queues and windows.
     pub fn get_weight(&self) -> usize {
-        ENVELOPE_WEIGHT
-            + self.operations.len()
-            + self.get_attachment().map_or(0, <[u8]>::len) / BYTES_PER_WEIGHT
+        ENVELOPE_WEIGHT + self.range.len() + self.get_attachment().map_or(0, <[u8]>::len) / BYTES_PER_WEIGHT
     }
 
     pub fn compute_hash(&self) -> Hash {

@@ -1,45 +1,33 @@
 //! An envelope on its way into a block, and the check of its signature.
 
-use std::io;
 use std::sync::{Arc, OnceLock};
 
 use attestlog_ledger::{SignerTable, find_invalid_signatures};
 use attestlog_types::wire::Refusal;
 use attestlog_types::{Envelope, Genesis, Hash, PublicKey};
-use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::ThreadPool;
 
-#[derive(Clone, Debug, BorshSerialize)]
+#[derive(Clone, Debug)]
 pub struct HashedEnvelope {
-    #[borsh(skip)]
     pub hash: Hash,
     pub envelope: Envelope,
-    #[borsh(skip)]
     weight: usize,
     /// Its client had more to send than credit. Other envelopes overtake it, so that an overload delays those who cause it.
     pub(super) is_bulk: bool,
     /// The key under which this node has verified the signature. A signer's index would not do: it can name another
     /// key after a rollback.
-    #[borsh(skip)]
     verified_key: OnceLock<PublicKey>,
-}
-
-/// A peer's hash would not be trusted, so decoding computes it.
-impl BorshDeserialize for HashedEnvelope {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (envelope, is_bulk) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { is_bulk, ..Self::from_envelope(envelope) })
-    }
 }
 
 impl HashedEnvelope {
     pub fn new(envelope: Envelope) -> Arc<Self> {
-        Arc::new(Self::from_envelope(envelope))
+        Self::with_class(envelope, false)
     }
 
-    fn from_envelope(envelope: Envelope) -> Self {
+    /// `is_bulk` is the claim of the envelope's origin.
+    pub fn with_class(envelope: Envelope, is_bulk: bool) -> Arc<Self> {
         let (hash, weight) = (envelope.compute_hash(), envelope.get_weight());
-        Self { hash, envelope, weight, is_bulk: false, verified_key: OnceLock::new() }
+        Arc::new(Self { hash, envelope, weight, is_bulk, verified_key: OnceLock::new() })
     }
 
     pub(crate) fn get_weight(&self) -> usize {

@@ -15,8 +15,8 @@ use super::message::Batch;
 use super::{Answer, ClientSink, Intake, RecentBlock, Request, StreamMessage, StreamPosition};
 use crate::{Replica, TraceHook};
 
-/// Verifying fewer signatures takes less time than waking the pool.
-const MIN_POOLED_SIGNATURES: usize = 64;
+/// Fewer signatures take under a millisecond, and waking the pool would double their processor time.
+const MIN_POOLED_SIGNATURES: usize = 128;
 
 /// What the caller of `Replica::run_intake_step` must do.
 #[derive(Debug)]

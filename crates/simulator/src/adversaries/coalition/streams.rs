@@ -29,7 +29,7 @@ fn create_padding(context: &mut Context) -> Envelope {
     create_envelope(context, operation_count, false)
 }
 
-/// Sets `is_bulk` as `Parameter::BulkClaim` says, through the encoding, which is all that a real liar has.
+/// Sets `is_bulk` as `Parameter::BulkClaim` says. A recipient reads it from the first envelope of a batch.
 fn apply_bulk_claim(context: &mut Context, message: &mut StreamMessage) {
     let claim = context.world.get_current_strategy().get_value(Parameter::BulkClaim);
     let StreamMessage::Update { batch: Some(batch), .. } = message else { return };
@@ -41,8 +41,7 @@ fn apply_bulk_claim(context: &mut Context, message: &mut StreamMessage) {
             "random" => context.world.rng.random(),
             _ => return,
         };
-        let bytes = borsh::to_vec(&(&hashed.envelope, is_bulk)).expect("an envelope encodes");
-        *hashed = Arc::new(borsh::from_slice(&bytes).expect("a streamed envelope decodes"));
+        *hashed = HashedEnvelope::with_class(hashed.envelope.clone(), is_bulk);
     }
 }
 
