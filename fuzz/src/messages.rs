@@ -272,16 +272,16 @@ fn deliver_stream_messages(messages: Vec<StreamMessage>) {
         .expect("an empty disk opens");
     let membership = attestlog_types::Membership::from_genesis(genesis.clone(), node, key);
     let replica = Replica::new(membership, store.reader.clone(), &store.recovered);
-    replica.intake.lock().set_builders(vec![node, origin], None);
+    replica.set_builders(vec![node, origin], None);
     let mut now_us = 0;
     for message in messages {
         replica.handle_stream_message(origin, message, || {});
         now_us += STEP_US;
         assert!(
-            replica.run_intake_step(now_us).messages.len() <= 1,
+            replica.run_intake_step(now_us, None).messages.len() <= 1,
             "a step sends at most one repair request"
         );
     }
-    replica.run_intake_step(now_us + SILENCE_US);
-    assert_eq!(replica.intake.lock().get_untaken_weight(), 0);
+    replica.run_intake_step(now_us + SILENCE_US, None);
+    assert_eq!(replica.get_untaken_weight(), 0);
 }
