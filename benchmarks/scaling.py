@@ -31,6 +31,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("binaries", nargs="+", type=Path, help="attestlog binaries, which run in alternation")
     parser.add_argument("--cores", nargs="+", type=int, default=[4, 12], help="for each node (%(default)s)")
     parser.add_argument("--load", default="--rate 6000000 --clients 8", help="options of bench (%(default)s)")
+    parser.add_argument("--setting", action="append", default=[], metavar="LINE", help="a line for each node.toml")
     parser.add_argument("--seconds", type=int, default=7, help="of each run, with the warm-up (%(default)s)")
     parser.add_argument("--repeats", type=int, default=3, help="(%(default)s)")
     parser.add_argument("--accounts", type=int, default=40_000_000, help="(%(default)s)")
@@ -91,7 +92,7 @@ def measure_binaries(arguments: argparse.Namespace) -> None:
         hosts_path.write_text(format_hosts_file(nodes, ports[2]))
         for _, core_count, binary in product(range(arguments.repeats), arguments.cores, arguments.binaries):
             os.sched_setaffinity(0, cores)
-            variant = Variant(binary.name, binary.resolve(), [])
+            variant = Variant(binary.name, binary.resolve(), arguments.setting)
             variant.create_cluster(directory, nodes, ["--hosts", hosts_path, "--accounts", arguments.accounts])
             measure_run(arguments, variant.binary, directory, nodes, cores, core_count)
             shutil.rmtree(directory)
