@@ -1,4 +1,6 @@
-//! The hash table that holds the remembered ids of one 64 ms interval.
+//! The remembered ids of one 64 ms interval: a list in the order of insertion, and a hash index into it.
+//!
+//! A new id touches the list only at its end. The index is a quarter of its size, so it mostly stays in the cache.
 
 use crate::keyed_hash::{KeyedHasher, get_next_cell, scale_hash};
 use crate::memory::prefetch;
@@ -6,23 +8,24 @@ use crate::memory::prefetch;
 /// A bucket covers `2^BUCKET_TIME_BITS` milliseconds of id time.
 pub(crate) const BUCKET_TIME_BITS: u32 = 6;
 
-/// A cell is the 80-bit key, an occupied flag and the low 47 bits of the log position.
+/// An entry is the 80-bit key and the low 48 bits of the log position.
 const KEY_SHIFT: u32 = 48;
-const OCCUPIED_FLAG: u64 = 1 << 47;
-const POSITION_MASK: u64 = OCCUPIED_FLAG - 1;
-const EMPTY_CELL: u128 = 0;
+const POSITION_MASK: u64 = (1 << KEY_SHIFT) - 1;
+const EMPTY_CELL: u32 = 0;
+const EXPECTED_LOAD_PERCENT: usize = 50;
+const MAX_LOAD_PERCENT: usize = 80;
 
-const PAGE_CELL_COUNT: usize = 256;
+const PAGE_ENTRY_COUNT: usize = 256;
 /// The pool keeps at most 16 MiB; the rest returns to the allocator.
 const MAX_FREE_PAGE_COUNT: usize = 4096;
 
-type Page = Box<[u128; PAGE_CELL_COUNT]>;
+type Page = Box<[u128; PAGE_ENTRY_COUNT]>;
 
 /// The bits of a UUIDv7 that its bucket does not imply: 6 of time and 74 random ones.
 #[derive(Clone, Copy)]
 pub(crate) struct BucketKey {
     bits: u128,
-    hash: u32,
+    hash: u64,
 }
 
 impl BucketKey {
@@ -35,19 +38,18 @@ impl BucketKey {
 
     #[inline(always)]
     fn from_bits(bits: u128, hasher: &KeyedHasher) -> Self {
-        Self { bits, hash: hasher.hash_words(bits as u64, (bits >> 64) as u64) }
+        Self { bits, hash: hasher.hash_words_wide(bits as u64, (bits >> 64) as u64) }
     }
 }
 
-/// Pages of released buckets. Tables of every size are made of equal pages, so any of them can be reused.
+/// Pages of released buckets. Lists of every length are made of equal pages, so any of them can be reused.
 #[derive(Default)]
 pub(crate) struct PagePool(Vec<Page>);
 
 impl PagePool {
+    /// The content is unspecified.
     fn allocate_page(&mut self) -> Page {
-        let Some(mut page) = self.0.pop() else { return Box::new([EMPTY_CELL; PAGE_CELL_COUNT]) };
-        page.fill(EMPTY_CELL);
-        page
+        self.0.pop().unwrap_or_else(|| Box::new([0; PAGE_ENTRY_COUNT]))
     }
 
     pub fn recycle_bucket(&mut self, bucket: IdBucket) {
@@ -56,21 +58,19 @@ impl PagePool {
     }
 }
 
-/// A linear-probing table from `BucketKey` to log position.
+/// A map from `BucketKey` to log position.
+#[derive(Default)]
 pub(crate) struct IdBucket {
     pages: Vec<Page>,
     len: usize,
-    /// The highest position in the table. It supplies the bits that cells omit.
+    /// Linear probing. The bits of `number_mask` hold an entry's 1-based number, and the others bits of its hash.
+    cells: Vec<u32>,
+    number_mask: u32,
+    /// The highest position in the bucket. It supplies the bits that entries omit.
     max_position: u64,
 }
 
 impl IdBucket {
-    /// Creates a table that `expected_len` ids fill to three quarters.
-    pub fn new(expected_len: usize, pool: &mut PagePool) -> Self {
-        let page_count = expected_len * 4 / 3 / PAGE_CELL_COUNT + 1;
-        Self { pages: (0..page_count).map(|_| pool.allocate_page()).collect(), len: 0, max_position: 0 }
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
@@ -80,40 +80,39 @@ impl IdBucket {
     }
 
     pub fn get_allocated_bytes(&self) -> usize {
-        self.get_capacity() * size_of::<u128>()
+        self.pages.len() * PAGE_ENTRY_COUNT * size_of::<u128>() + size_of_val(&self.cells[..])
     }
 
-    /// Whether `additional` more ids keep the load at or below 7/8.
+    /// Whether the index has room for `additional` more ids.
     pub fn can_insert(&self, additional: usize) -> bool {
-        (self.len + additional) * 8 <= self.get_capacity() * 7
+        (self.len + additional) * 100 <= self.cells.len() * MAX_LOAD_PERCENT
     }
 
     #[inline(always)]
     pub fn prefetch_key(&self, key: BucketKey) {
-        let home = scale_hash(key.hash, self.get_capacity());
-        prefetch(&self.pages[home / PAGE_CELL_COUNT][..], home % PAGE_CELL_COUNT, 8);
+        prefetch(&self.cells, self.get_home(key), 1);
     }
 
     pub fn find_position(&self, key: BucketKey) -> Option<u64> {
-        let (_, cell) = self.find_cell(key);
-        (cell != EMPTY_CELL).then(|| self.decode_position(cell))
+        self.find_entry(key).ok().map(|entry| self.decode_position(entry))
     }
 
     /// Adds `key` unless it is present, and returns whether it was added. Requires `can_insert(1)`.
     #[inline(always)]
-    pub fn insert(&mut self, key: BucketKey, position: u64) -> bool {
-        let (index, cell) = self.find_cell(key);
-        if cell != EMPTY_CELL {
-            return false;
+    pub fn insert(&mut self, key: BucketKey, position: u64, pool: &mut PagePool) -> bool {
+        let Err(cell_index) = self.find_entry(key) else { return false };
+        if self.len == self.pages.len() * PAGE_ENTRY_COUNT {
+            self.pages.push(pool.allocate_page());
         }
-        self.pages[index / PAGE_CELL_COUNT][index % PAGE_CELL_COUNT] =
-            key.bits << KEY_SHIFT | u128::from(OCCUPIED_FLAG | position & POSITION_MASK);
+        self.pages[self.len / PAGE_ENTRY_COUNT][self.len % PAGE_ENTRY_COUNT] =
+            key.bits << KEY_SHIFT | u128::from(position & POSITION_MASK);
         self.len += 1;
+        self.cells[cell_index] = key.hash as u32 & !self.number_mask | self.len as u32;
         self.max_position = self.max_position.max(position);
         true
     }
 
-    /// Moves the ids at positions below `position_limit` to a table sized for `expected_len` ids.
+    /// Keeps the ids at positions below `position_limit`, in an index that is sized for `expected_len` ids.
     pub fn rebuild(
         &mut self,
         expected_len: usize,
@@ -121,37 +120,46 @@ impl IdBucket {
         hasher: &KeyedHasher,
         pool: &mut PagePool,
     ) {
-        let old = std::mem::replace(self, Self::new(expected_len.max(self.len), pool));
-        for &cell in old.pages.iter().flat_map(|page| page.iter()).filter(|&&cell| cell != EMPTY_CELL) {
-            let position = old.decode_position(cell);
+        let cell_count = expected_len.max(self.len) * 100 / EXPECTED_LOAD_PERCENT + 1;
+        let number_mask = u32::MAX >> u32::try_from(cell_count).expect("under 2^31 ids").leading_zeros();
+        let old = std::mem::replace(
+            self,
+            Self { cells: vec![EMPTY_CELL; cell_count], number_mask, ..Self::default() },
+        );
+        for &entry in old.pages.iter().flat_map(|page| page.iter()).take(old.len) {
+            let position = old.decode_position(entry);
             if position < position_limit {
-                self.insert(BucketKey::from_bits(cell >> KEY_SHIFT, hasher), position);
+                self.insert(BucketKey::from_bits(entry >> KEY_SHIFT, hasher), position, pool);
             }
         }
         pool.recycle_bucket(old);
     }
 
     #[inline(always)]
-    fn get_capacity(&self) -> usize {
-        self.pages.len().wrapping_mul(PAGE_CELL_COUNT)
+    fn get_home(&self, key: BucketKey) -> usize {
+        scale_hash((key.hash >> 32) as u32, self.cells.len())
     }
 
-    /// Returns the index and content of the cell that holds `key`, or of the empty cell that ends its probe sequence.
+    /// Returns the entry of `key`, or else the index of the empty cell that ends its probe sequence.
     #[inline(always)]
-    fn find_cell(&self, key: BucketKey) -> (usize, u128) {
-        let mut index = scale_hash(key.hash, self.get_capacity());
-        loop {
-            let cell = self.pages[index / PAGE_CELL_COUNT][index % PAGE_CELL_COUNT];
-            if cell == EMPTY_CELL || cell >> KEY_SHIFT == key.bits {
-                return (index, cell);
+    fn find_entry(&self, key: BucketKey) -> Result<u128, usize> {
+        let mut index = self.get_home(key);
+        while let cell @ 1.. = self.cells[index] {
+            if (cell ^ key.hash as u32) & !self.number_mask == 0 {
+                let offset = (cell & self.number_mask) as usize - 1;
+                let entry = self.pages[offset / PAGE_ENTRY_COUNT][offset % PAGE_ENTRY_COUNT];
+                if entry >> KEY_SHIFT == key.bits {
+                    return Ok(entry);
+                }
             }
-            index = get_next_cell(index, self.get_capacity());
+            index = get_next_cell(index, self.cells.len());
         }
+        Err(index)
     }
 
-    /// Positions in one bucket are logged within one id window, so they differ by far less than 2^47.
-    fn decode_position(&self, cell: u128) -> u64 {
-        self.max_position - (self.max_position.wrapping_sub(cell as u64) & POSITION_MASK)
+    /// Positions in one bucket are logged within one id window, so they differ by far less than 2^48.
+    fn decode_position(&self, entry: u128) -> u64 {
+        self.max_position - (self.max_position.wrapping_sub(entry as u64) & POSITION_MASK)
     }
 }
 
@@ -166,10 +174,11 @@ mod tests {
         let keys: Vec<_> =
             stored_bits.map(|bit| 1 << bit).chain([0]).map(|id| BucketKey::from_uuid(id, &hasher)).collect();
         let first_position = (1 << 50) - 40;
-        let mut bucket = IdBucket::new(keys.len(), &mut pool);
+        let mut bucket = IdBucket::default();
+        bucket.rebuild(keys.len(), u64::MAX, &hasher, &mut pool);
         for (&key, position) in keys.iter().zip(first_position..) {
-            assert!(bucket.insert(key, position));
-            assert!(!bucket.insert(key, position + 1));
+            assert!(bucket.insert(key, position, &mut pool));
+            assert!(!bucket.insert(key, position + 1, &mut pool));
         }
         bucket.rebuild(1000, first_position + 60, &hasher, &mut pool);
         for (&key, position) in keys.iter().zip(first_position..) {
@@ -177,15 +186,16 @@ mod tests {
         }
     }
 
-    /// Known issue: a cell has no checksum. See `journal/bug-damaged-memory-of-ids-and-indexes.md`.
+    /// Known issue: an entry has no checksum. See `journal/bug-damaged-memory-of-ids-and-indexes.md`.
     #[test]
     #[should_panic(expected = "the damaged id counts as new")]
     fn id_with_a_flipped_bit_does_not_count_as_new() {
-        let key = BucketKey::from_uuid(7, &KeyedHasher::new([1; 4]));
-        let mut bucket = IdBucket::new(1, &mut PagePool::default());
-        assert!(bucket.insert(key, 5) && !bucket.insert(key, 6));
-        let (index, _) = bucket.find_cell(key);
-        bucket.pages[0][index] ^= 1 << KEY_SHIFT;
-        assert!(!bucket.insert(key, 6), "the damaged id counts as new");
+        let (hasher, pool, mut bucket) =
+            (KeyedHasher::new([1; 4]), &mut PagePool::default(), IdBucket::default());
+        let key = BucketKey::from_uuid(7, &hasher);
+        bucket.rebuild(2, u64::MAX, &hasher, pool);
+        assert!(bucket.insert(key, 5, pool) && !bucket.insert(key, 6, pool));
+        bucket.pages[0][0] ^= 1 << KEY_SHIFT;
+        assert!(!bucket.insert(key, 6, pool), "the damaged id counts as new");
     }
 }

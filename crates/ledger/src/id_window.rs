@@ -110,13 +110,13 @@ impl IdWindow {
             match classify(&run[0]) {
                 None => results.extend(std::iter::repeat_n(ResultCode::OutOfWindow, run.len())),
                 Some(bucket_number) => {
-                    let bucket = self.reserve_bucket(bucket_number, run.len());
+                    let (bucket, pool) = self.reserve_bucket(bucket_number, run.len());
                     if path == ExecutionPath::Tuned {
                         run.iter()
                             .for_each(|operation| bucket.prefetch_key(compute_key(&operation.id, &hasher)));
                     }
                     results.extend(run.iter().zip(position..).map(|(operation, position)| {
-                        let is_new = bucket.insert(compute_key(&operation.id, &hasher), position);
+                        let is_new = bucket.insert(compute_key(&operation.id, &hasher), position, pool);
                         if is_new { ResultCode::Committed } else { ResultCode::Duplicate }
                     }));
                 }
@@ -168,18 +168,18 @@ impl IdWindow {
     }
 
     /// Returns the bucket, with capacity for `additional` more ids.
-    fn reserve_bucket(&mut self, number: u64, additional: usize) -> &mut IdBucket {
+    fn reserve_bucket(&mut self, number: u64, additional: usize) -> (&mut IdBucket, &mut PagePool) {
         if !self.buckets.get(&number).is_some_and(|bucket| bucket.can_insert(additional)) {
             self.grow_bucket(number, additional);
         }
-        self.buckets.get_mut(&number).expect("grow_bucket creates the bucket")
+        (self.buckets.get_mut(&number).expect("grow_bucket creates the bucket"), &mut self.pool)
     }
 
     #[cold]
     fn grow_bucket(&mut self, number: u64, additional: usize) {
         let preceding = self.buckets.range(number.saturating_sub(SIZING_BUCKET_COUNT)..number);
         let predicted_len = preceding.map(|(_, bucket)| bucket.len()).max().unwrap_or(0);
-        let bucket = self.buckets.entry(number).or_insert_with(|| IdBucket::new(0, &mut self.pool));
+        let bucket = self.buckets.entry(number).or_default();
         let expected_len = predicted_len.max((bucket.len() + additional) * 3 / 2);
         bucket.rebuild(expected_len, u64::MAX, &self.hasher, &mut self.pool);
     }
