@@ -178,10 +178,12 @@ impl StateStore for State {
         self.side_index.iter_due_holds(time_ms).take(max_count).map(ExpiryKey::get_slot).collect()
     }
 
+    #[inline(always)]
     fn find_key(&self, fingerprint: &KeyFingerprint, time_ms: u64) -> Option<KeyRecord> {
         self.keys.find_key(fingerprint, &self.key_range, time_ms)
     }
 
+    #[inline(always)]
     fn push_key(&mut self, key: KeyRecord) {
         self.keys.push_key(key);
         self.key_range.end += 1;

@@ -92,7 +92,11 @@ impl KeyQueue {
     }
 
     /// Starts the reads from disk that `find_key` needs.
+    #[inline(always)]
     pub fn prefetch_pages(&self, fingerprint: &KeyFingerprint, range: &KeyRange) {
+        if !self.filter.may_contain(fingerprint) {
+            return;
+        }
         for page in self.filter.find_pages(fingerprint, &get_pages(range)) {
             if page / RUN_PAGES < self.tail_run {
                 self.full_runs.read().get_run(page / RUN_PAGES).prefetch_page((page % RUN_PAGES) as usize);
@@ -101,7 +105,18 @@ impl KeyQueue {
     }
 
     /// Returns the last key in `range` with `fingerprint` whose deadline is after `time_ms`.
+    #[inline(always)]
     pub fn find_key(
+        &self,
+        fingerprint: &KeyFingerprint,
+        range: &KeyRange,
+        time_ms: u64,
+    ) -> Option<KeyRecord> {
+        self.filter.may_contain(fingerprint).then(|| self.search_pages(fingerprint, range, time_ms))?
+    }
+
+    #[cold]
+    fn search_pages(
         &self,
         fingerprint: &KeyFingerprint,
         range: &KeyRange,
@@ -135,6 +150,7 @@ impl KeyQueue {
         due_keys
     }
 
+    #[inline(always)]
     pub fn push_key(&mut self, key: KeyRecord) {
         let page = self.get_end() / PAGE_KEYS;
         self.filter.insert_key(&key.fingerprint, page, &(self.first_run * RUN_PAGES..page + 1));

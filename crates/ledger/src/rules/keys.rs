@@ -20,7 +20,7 @@ const MAX_QUEUED_KEYS: u64 = 7 << 29;
 impl<S: StateStore> Interpreter<'_, S> {
     /// Checks the key of the group whose member `first` is at `first_index`. Breaks if that decides `results`.
     /// Otherwise, if every id is new, returns the record that binds the key, with its capacity reserved.
-    #[inline(never)]
+    #[inline(always)]
     pub(super) fn check_key(
         &mut self,
         fingerprint: KeyFingerprint,
@@ -82,6 +82,7 @@ impl<S: StateStore> Interpreter<'_, S> {
 
     /// Appends a copy of `key` with a later deadline, if `first` begins a key lookup that needs one. It ignores the
     /// capacity, since a key that is due lets its retry pay again.
+    #[cold]
     fn renew_key(&mut self, key: KeyRecord, first: &Operation, signer: SignerIndex) {
         let (period_end_ms, max_keys) =
             (self.get_key_deadline_ms(), self.context.capacity.get_total(Resource::Keys));
@@ -99,6 +100,7 @@ impl<S: StateStore> Interpreter<'_, S> {
         }
     }
 
+    #[inline(always)]
     fn get_key_deadline_ms(&self) -> u64 {
         self.context.time_ms + 1000 * u64::from(self.context.capacity.key_period_seconds)
     }
