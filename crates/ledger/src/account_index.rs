@@ -19,6 +19,8 @@ const INITIAL_LOAD_PERCENT: usize = 68;
 const MAX_LOAD_PERCENT: usize = 82;
 /// Each insertion migrates this many cells, so the old table's load rises by at most 1/16 during growth.
 const MIGRATED_CELLS_PER_INSERT: u64 = 16;
+/// `guess_slot` compares this many cells at once. About 97% of the ids are that near their home.
+const WINDOW_CELL_COUNT: usize = 8;
 const TAG_COUNT: u64 = 1 << 32;
 const BUILD_BATCH_SIZE: usize = 1024;
 /// Every build thread scans all records, so more threads add memory traffic and little speed.
@@ -69,7 +71,7 @@ impl AccountIndex {
         let mut index = Self { len, ..Self::with_capacity(len, hasher)? };
         let (capacity, pool) = (index.table.len(), pool.filter(|_| len > BUILD_BATCH_SIZE));
         let fill = |first_cell: usize, cells: &mut [u64]| {
-            fill_region(cells, first_cell, capacity, len, |slot| hasher.hash_words(get_id(slot), 0))
+            fill_region(cells, first_cell, capacity, len, |slot| Self::hash_id(&hasher, get_id(slot)))
         };
         let deferred_cells: Vec<u64> = index.table.fill_cells(pool, |table| match pool {
             None => fill(0, table),
@@ -93,15 +95,41 @@ impl AccountIndex {
         (self, None)
     }
 
+    pub fn get_hasher(&self) -> KeyedHasher {
+        self.hasher
+    }
+
+    /// Returns the tag of `id` in an index with `hasher`.
+    #[inline(always)]
+    pub fn hash_id(hasher: &KeyedHasher, id: u64) -> u32 {
+        hasher.hash_words(id, 0)
+    }
+
     #[inline(always)]
     pub fn compute_tag(&self, id: u64) -> u32 {
-        self.hasher.hash_words(id, 0)
+        Self::hash_id(&self.hasher, id)
     }
 
     #[inline(always)]
     pub fn prefetch_tag(&self, tag: u32) {
         let table = self.get_table(tag);
-        prefetch(table, scale_hash(tag, table.len()), 1);
+        let home = scale_hash(tag, table.len());
+        prefetch(table, home, 1);
+        prefetch(table, home + WINDOW_CELL_COUNT - 1, 1);
+    }
+
+    /// Returns the slot of an id with this `tag`, or `u32::MAX`. The length of a probe is unpredictable, so the usual
+    /// case has no branch.
+    #[inline(always)]
+    pub fn guess_slot(&self, tag: u32) -> u32 {
+        let table = self.get_table(tag);
+        let window = table[scale_hash(tag, table.len())..].first_chunk::<WINDOW_CELL_COUNT>();
+        // Only a cell with the tag becomes less than 2^32.
+        let nearest = window.and_then(|cells| cells.iter().map(|cell| cell ^ u64::from(tag) << 32).min());
+        match nearest.filter(|cell| get_tag(*cell) == 0) {
+            Some(cell) => get_slot(cell),
+            None => self.find_candidates(tag).next().unwrap_or(u32::MAX),
+        }
     }
 
     /// Returns the slots whose id has this `tag`.

@@ -4,48 +4,47 @@
 use attestlog_types::tables::{Hold, LINKS_PER_CELL, TableId};
 use attestlog_types::{Operation, OperationKind};
 
-use crate::account_index::AccountIndex;
 use crate::memory::prefetch;
 use crate::rules::get_key_fingerprint;
 use crate::state::State;
-use crate::store::{CellReader, NO_HINT, SlotHints, StateStore};
+use crate::store::{CellReader, SlotHints, StateStore};
 
-/// Operations whose misses in the index overlap.
-const LOOKUP_BATCH_SIZE: usize = 64;
+/// How many operations each step of `Prefetcher` is ahead of the next.
+const STEP_DISTANCE: usize = 32;
 
 fn is_release(operation: &Operation) -> bool {
     matches!(operation.kind, OperationKind::Capture | OperationKind::Void | OperationKind::ExpireHold)
 }
 
-/// Sets `hints[i]` to the first candidate slots of `operations[i]`.
-pub(crate) fn find_account_hints(index: &AccountIndex, operations: &[Operation], hints: &mut [SlotHints]) {
-    for (operations, hints) in operations.chunks(LOOKUP_BATCH_SIZE).zip(hints.chunks_mut(LOOKUP_BATCH_SIZE)) {
-        for (operation, tags) in operations.iter().zip(&mut *hints) {
-            *tags = prefetch_accounts(index, [operation.debit, operation.credit]);
-        }
-        hints.iter_mut().for_each(|tags| *tags = find_first_candidates(index, *tags));
+/// Runs ahead of the rules in two steps, because the second needs what the first has loaded.
+#[derive(Default)]
+pub(crate) struct Prefetcher {
+    /// How many operations have passed each step.
+    counts: [usize; 2],
+}
+
+impl Prefetcher {
+    /// Call it before the rules run up to the index `end`.
+    pub fn advance_to(
+        &mut self,
+        end: usize,
+        state: &State,
+        operations: &[Operation],
+        hints: &mut [SlotHints],
+    ) {
+        let [first, second] = [0, 1].map(|step| {
+            let count = operations.len().min(end + (2 - step) * STEP_DISTANCE);
+            std::mem::replace(&mut self.counts[step], count)..count
+        });
+        state.find_release_hints(&operations[first.clone()], &mut hints[first.clone()]);
+        state.prefetch_records(&operations[first.clone()], &hints[first]);
+        state.prefetch_keys_and_terms(&operations[second.clone()], &hints[second]);
     }
-}
-
-/// Returns the tags of `ids`.
-#[inline(always)]
-fn prefetch_accounts(index: &AccountIndex, ids: [u64; 2]) -> [u32; 2] {
-    let tags = [index.compute_tag(ids[0]), index.compute_tag(ids[1])];
-    tags.iter().for_each(|&tag| index.prefetch_tag(tag));
-    tags
-}
-
-#[inline(always)]
-fn find_first_candidates(index: &AccountIndex, [debit, credit]: [u32; 2]) -> SlotHints {
-    [
-        index.find_candidates(debit).next().unwrap_or(NO_HINT),
-        index.find_candidates(credit).next().unwrap_or(NO_HINT),
-    ]
 }
 
 impl State {
     /// Gives each operation that releases a hold the hints of that hold's accounts.
-    pub fn find_release_hints(&self, operations: &[Operation], hints: &mut [SlotHints]) {
+    fn find_release_hints(&self, operations: &[Operation], hints: &mut [SlotHints]) {
         if self.tables.get_table(TableId::Holds).is_none() {
             return;
         }
@@ -59,16 +58,17 @@ impl State {
         let index = self.account_index.read();
         for (release, tags) in operations.iter().zip(&mut *hints).filter(|it| is_release(it.0)) {
             if let Some(hold) = find_slot(&release.argument).map(|slot| self.read_record::<Hold>(slot)) {
-                *tags = prefetch_accounts(&index, [hold.debit, hold.credit]);
+                *tags = [hold.debit, hold.credit].map(|id| index.compute_tag(id));
+                tags.iter().for_each(|tag| index.prefetch_tag(*tag));
             }
         }
         for (_, tags) in operations.iter().zip(hints).filter(|it| is_release(it.0)) {
-            *tags = find_first_candidates(&index, *tags);
+            *tags = tags.map(|tag| index.guess_slot(tag));
         }
     }
 
     /// Starts loading the records at `hints`, their links, and the filter's cells for the keys of `operations`.
-    pub fn prefetch_records(&self, operations: &[Operation], hints: &[SlotHints]) {
+    fn prefetch_records(&self, operations: &[Operation], hints: &[SlotHints]) {
         if self.key_range.end > 0 {
             operations.iter().filter_map(get_key_fingerprint).for_each(|key| self.keys.prefetch_filter(&key));
         }
@@ -80,7 +80,7 @@ impl State {
     }
 
     /// Starts loading the keys of `operations` and the terms at `hints`. Call it a while after `prefetch_records`.
-    pub fn prefetch_keys_and_terms(&self, operations: &[Operation], hints: &[SlotHints]) {
+    fn prefetch_keys_and_terms(&self, operations: &[Operation], hints: &[SlotHints]) {
         if let Some(table) = self.tables.get_table(TableId::Terms) {
             let slots = hints.as_flattened().iter().filter_map(|hint| self.find_terms_slot(*hint));
             slots.for_each(|slot| table.prefetch_cell(slot as usize));

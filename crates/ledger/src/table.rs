@@ -13,7 +13,7 @@ use crate::undo::IndexedValues;
 
 const WORD_BITS: usize = u64::BITS as usize;
 /// How many writes ahead `take_sorted_writes` prefetches.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 32;
 
 /// Copies of the leaves with a changed cell, by ascending index. They are hashed while later blocks change the table.
 pub(crate) type ChangedLeaves = IndexedValues<[u8; LEAF_BYTES]>;

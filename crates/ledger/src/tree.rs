@@ -17,7 +17,7 @@ use crate::undo::{ByTable, NodeValues};
 use crate::{LedgerConfig, MAX_ACCOUNTS};
 
 /// How many nodes ahead `swap_nodes` prefetches.
-const PREFETCH_DISTANCE: usize = 32;
+const PREFETCH_DISTANCE: usize = 64;
 
 /// The leaves and the node levels of a tree with `MAX_ACCOUNTS` slots.
 pub(crate) const MAX_LEVEL_COUNT: usize = (MAX_ACCOUNTS / LEAF_ACCOUNTS - 1).ilog(NODE_ARITY) as usize + 2;

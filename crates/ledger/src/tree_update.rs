@@ -21,7 +21,7 @@ use crate::{ExecutionPath, LedgerConfig};
 /// The lanes of the widest vector unit.
 const HASH_BATCH_SIZE: usize = 16;
 /// How many nodes ahead the children are prefetched.
-const PREFETCH_DISTANCE: usize = 2 * HASH_BATCH_SIZE;
+const PREFETCH_DISTANCE: usize = 3 * HASH_BATCH_SIZE;
 /// A task ends with the chunk of this many changed leaves.
 const TASK_LEAF_COUNT: usize = 1024;
 

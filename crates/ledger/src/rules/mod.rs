@@ -8,7 +8,7 @@ mod payments;
 mod preview;
 mod usage;
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use attestlog_types::epoch::EpochState;
@@ -145,7 +145,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
     pub fn apply_operations(
         &mut self,
         operations: &[Operation],
-        range: std::ops::Range<usize>,
+        range: Range<usize>,
         authorities: &[Authority],
         get_hints: impl Fn(usize) -> SlotHints,
         results: &mut [ResultCode],
@@ -301,6 +301,19 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
 pub(crate) fn find_group_end(operations: &[Operation], index: usize) -> usize {
     let last_offset = operations[index..].iter().position(|operation| !operation.linked);
     index + last_offset.expect("an envelope ends with an unlinked operation") + 1
+}
+
+/// Splits the whole groups in `range` into batches of `size` operations, each extended to the end of its last group.
+pub(crate) fn iter_batches(
+    operations: &[Operation],
+    mut range: Range<usize>,
+    size: usize,
+) -> impl Iterator<Item = Range<usize>> {
+    std::iter::from_fn(move || {
+        let end =
+            (!range.is_empty()).then(|| find_group_end(operations, range.end.min(range.start + size) - 1))?;
+        Some(std::mem::replace(&mut range.start, end)..end)
+    })
 }
 
 /// Decoding allows a key on the first member of a group only.

@@ -53,7 +53,12 @@ impl<S: StateStore> Interpreter<'_, S> {
     #[inline(always)]
     pub(super) fn check_parties(&self, request: Request, amount: u64) -> Result<[Party; 2], ResultCode> {
         let Operation { debit, credit, .. } = *request.operation;
-        check_payment(request, amount, || self.find_parties(request, debit, credit))
+        check_payment(
+            request,
+            amount,
+            #[inline(always)]
+            || self.find_parties(request, debit, credit),
+        )
     }
 
     #[inline(always)]

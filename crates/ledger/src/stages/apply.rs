@@ -6,15 +6,17 @@ use attestlog_types::tables::Cell;
 use attestlog_types::{BlockBody, IndexedEffect, ResultCode};
 
 use super::{BlockTicket, PreparedBlock};
+use crate::prefetch::Prefetcher;
 use crate::registry::Registry;
-use crate::rules::{BlockContext, Interpreter, find_group_end, list_expiries};
+use crate::rules::{BlockContext, Interpreter, iter_batches, list_expiries};
 use crate::state::{Extent, State, UnsealedBlock};
+use crate::store::NO_HINT;
 use crate::table::ChangedLeaves;
 use crate::undo::{ByTable, OldCells};
 use crate::{ExecutionError, ExecutionPath, Ledger, ReadError, Stage};
 
-/// Operations whose cache misses overlap. A batch is extended to the end of its last linked group.
-const BATCH_SIZE: usize = 64;
+/// The cache misses of one batch overlap with the rules of an earlier one.
+const BATCH_SIZE: usize = 16;
 
 /// A block whose writes are in the cells. Pass it to `Ledger::seal_block` or `Ledger::seal_body`.
 #[must_use]
@@ -62,9 +64,11 @@ impl Ledger {
             expiry_clock,
             registry,
             authorities,
-            mut hints,
+            lookups,
             mut results,
         } = prepared;
+        let mut hints = lookups.finish_parts(&self.account_index);
+        hints.resize(results.len(), [NO_HINT; 2]);
         let (state, height) = (&mut *self.state.write(), ticket.height);
         let sealed_height = self.get_tip().height;
         state.unsealed_blocks.retain(|block| block.height > sealed_height);
@@ -80,17 +84,12 @@ impl Ledger {
         let (parent_extent, operations) = (state.get_extent(), body.get_operations());
         let mut interpreter =
             Interpreter::begin_block(state, registry, context, (&self.genesis, body), &self.config, path);
-        let mut start = 0;
-        while start < operations.len() {
-            let end = find_group_end(operations, operations.len().min(start + BATCH_SIZE) - 1);
+        let mut prefetcher = Prefetcher::default();
+        for batch in iter_batches(operations, 0..operations.len(), BATCH_SIZE) {
             if path == ExecutionPath::Tuned {
-                let (batch, hints) = (&operations[start..end], &mut hints[start..end]);
-                interpreter.store.find_release_hints(batch, hints);
-                interpreter.store.prefetch_records(batch, hints);
-                interpreter.store.prefetch_keys_and_terms(batch, hints);
+                prefetcher.advance_to(batch.end, interpreter.store, operations, &mut hints);
             }
-            interpreter.apply_operations(operations, start..end, &authorities, |it| hints[it], &mut results);
-            start = end;
+            interpreter.apply_operations(operations, batch, &authorities, |index| hints[index], &mut results);
         }
         let Interpreter { registry, effects, .. } = interpreter;
         for (id, table) in state.tables.iter_mut().skip(1) {

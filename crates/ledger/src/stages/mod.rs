@@ -3,7 +3,7 @@
 //!
 //! | Stage | Writes | Reads |
 //! | --- | --- | --- |
-//! | Prepare | The id window | The account index |
+//! | Prepare | The id window | The account index, on the pool |
 //! | Apply | The cells, the indexes and the key queue | |
 //! | Seal | The trees and the history | Copies of the changed leaves |
 //!
@@ -11,6 +11,7 @@
 //! with `ExecutionError::Discarded`, and the caller rolls the ledger back.
 
 mod apply;
+mod lookups;
 mod prepare;
 mod seal;
 

@@ -6,15 +6,12 @@ use attestlog_types::{
 };
 
 use super::BlockTicket;
-use crate::prefetch::find_account_hints;
+use super::lookups::{AccountLookups, PART_SIZE};
 use crate::registry::Registry;
-use crate::rules::{
-    Authority, BlockContext, ExpiryClock, find_group_end, list_expiries, list_expiring_slots,
-};
-use crate::store::{NO_HINT, SlotHints};
+use crate::rules::{Authority, BlockContext, ExpiryClock, iter_batches, list_expiries, list_expiring_slots};
 use crate::{AdmittedTimes, ExecutionError, ExecutionPath, Ledger, Stage};
 
-/// The locks of the id window and of the account index are released after this many operations.
+/// The lock of the id window is released after this many operations.
 const BATCH_SIZE: usize = 256;
 
 /// The last prepared block.
@@ -68,7 +65,8 @@ pub struct PreparedBlock {
     /// The parent's, except for the ancestry.
     pub(super) registry: Registry,
     pub(super) authorities: Vec<Authority>,
-    pub(super) hints: Vec<SlotHints>,
+    /// Empty on the plain path.
+    pub(super) lookups: AccountLookups,
     /// `Duplicate`, `OutOfWindow` or, for a new id, `Committed`.
     pub(super) results: Vec<ResultCode>,
 }
@@ -186,16 +184,16 @@ impl Ledger {
             min_deadline_ms: parent.min_deadline_ms,
         };
         let admitted_times = AdmittedTimes::new(&self.genesis, context.protocol_version, timestamp_us);
-        let (mut results, mut hints) =
-            (Vec::with_capacity(operations.len()), vec![[NO_HINT; 2]; operations.len()]);
-        while results.len() < operations.len() {
-            let start = results.len();
-            let end = find_group_end(operations, operations.len().min(start + BATCH_SIZE) - 1);
-            let (batch, position) = (&operations[start..end], context.first_position + start as u64);
-            batch.iter().for_each(|operation| tip.record_operation(operation));
-            self.ids.write().admit_groups(batch, position, &admitted_times, path, &mut results);
+        let (mut results, mut lookups) = (Vec::with_capacity(operations.len()), AccountLookups::default());
+        // One part at a time, so that the operations are loaded into the cache only once.
+        for part in iter_batches(operations, 0..operations.len(), PART_SIZE) {
             if path == ExecutionPath::Tuned {
-                find_account_hints(&self.account_index.read(), batch, &mut hints[start..end]);
+                lookups.start_part(&operations[part.clone()], self);
+            }
+            for batch in iter_batches(operations, part, BATCH_SIZE) {
+                let (position, batch) = (context.first_position + batch.start as u64, &operations[batch]);
+                batch.iter().for_each(|operation| tip.record_operation(operation));
+                self.ids.write().admit_groups(batch, position, &admitted_times, path, &mut results);
             }
         }
         *self.prepared_tip.lock() = Some(tip);
@@ -207,7 +205,7 @@ impl Ledger {
             expiry_clock: parent.get_expiry_clock(timestamp_us),
             registry: sealed.registry,
             authorities,
-            hints,
+            lookups,
             results,
         })
     }
