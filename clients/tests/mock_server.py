@@ -15,8 +15,8 @@ from environment import REPOSITORY
 from proof_builder import (
     GENESIS,
     build_block,
-    build_epoch_confirmation,
     build_finality,
+    build_recovery,
     compute_hash,
     encode_header,
     encode_list,
@@ -24,6 +24,7 @@ from proof_builder import (
 )
 
 CLOSE_CONNECTION = object()
+NOT_FOUND_REPLY, UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (2, 3, 7, 8))
 
 
 def list_variants(enum_name):
@@ -70,26 +71,23 @@ def encode_answer(name, fields):
     return b"\1" + struct.pack("<QB", 0, ANSWERS.index(name)) + fields
 
 
-def confirm_epoch(request, signers=(0, 1, 2), **options):
-    """Answers `EpochConfirmations` for epoch 0, by default with a quorum."""
-    confirmations = [build_epoch_confirmation(index, request.body[9:], **options) for index in signers]
-    return encode_answer("EpochConfirmations", encode_list(confirmations))
+def encode_genesis_finality(header):
+    return encode_header(header) + bytes(5)
 
 
-def prove_freshness(request):
-    """The default, under which a fresh read fails. `serve_log` signs the rounds."""
-    return 503
+def prove_freshness(request, head=GENESIS.header, finality=None, **options):
+    """Answers `FreshHead` with a round of epoch 0, by default at the genesis."""
+    nonces, bound = encode_list([request.body[9:]]), struct.pack("<QQ", head.height, head.timestamp_us)
+    challenge = compute_hash("freshness-challenge", nonces, 3)
+    statements = sign_as_quorum("commit-statement", 3, challenge, bound, cluster_id=head.cluster_id, **options)
+    return encode_answer("FreshHead", bytes(8) + nonces + statements + (finality or encode_genesis_finality(head)))
 
 
 class MockHandler(BaseHTTPRequestHandler):
     def do_POST(self):
         request = Request(self.path, self.rfile.read(int(self.headers.get("Content-Length", 0))))
-        if request.query == "EpochConfirmations" and self.server.confirm_epoch:
-            reply = self.server.confirm_epoch(request)
-        elif request.query == "FreshnessProof" and self.server.prove_freshness:
+        if request.query == "FreshHead" and self.server.prove_freshness:
             reply = self.server.prove_freshness(request)
-        elif request.query == "Status":
-            reply = 503
         else:
             self.server.requests.append(request)
             self.server.authorization = self.headers["Authorization"]
@@ -124,15 +122,15 @@ class MockServer(ThreadingHTTPServer):
 def start_server():
     """Returns a function that serves its arguments in order, repeating the last. An integer is a status code.
 
-    A function takes the handler and writes the reply itself. `confirm_epoch`, unless it is None, answers
-    `EpochConfirmations` apart from that script, and `prove_freshness` likewise `FreshnessProof`. `Status` gets 503.
+    A function takes the handler and writes the reply itself. `prove_freshness`, unless it is None, answers
+    `FreshHead` apart from that script.
     """
 
-    def start(*replies, get_reply=None, ssl_context=None, confirm_epoch=confirm_epoch, prove_freshness=prove_freshness):
+    def start(*replies, get_reply=None, ssl_context=None, prove_freshness=prove_freshness):
         server = stack.enter_context(MockServer(("127.0.0.1", 0), MockHandler))
         remaining = itertools.chain(replies, itertools.cycle(replies[-1:]))
         server.get_reply = get_reply or (lambda request: next(remaining))
-        server.confirm_epoch, server.prove_freshness = confirm_epoch, prove_freshness
+        server.prove_freshness = prove_freshness
         server.requests, server.url = [], f"http://127.0.0.1:{server.server_port}"
         if ssl_context:
             server.socket = ssl_context.wrap_socket(server.socket, server_side=True)
@@ -164,6 +162,8 @@ class MockLog:
 
     def __init__(self, *entry_counts):
         self.headers, self.blocks = [GENESIS.header], [None]
+        self.finalities = [encode_genesis_finality(GENESIS.header)]
+        self.incarnation, self.links = b"", []
         self.times_us = itertools.count(GENESIS.header.timestamp_us + 1)
         self.append_blocks(*entry_counts)
 
@@ -173,32 +173,37 @@ class MockLog:
             header, block = build_block(self.headers[-1], transfers, timestamp_us=next(self.times_us))
             self.headers.append(header)
             self.blocks.append(block)
+            self.finalities.append(build_finality(header, incarnation=self.incarnation))
 
     def restore_height(self, height):
-        del self.headers[height + 1 :], self.blocks[height + 1 :]
+        """Starts a new incarnation, which keeps the blocks up to `height`."""
+        del self.headers[height + 1 :], self.blocks[height + 1 :], self.finalities[height + 1 :]
+        start_us = self.headers[-1].timestamp_us + 1
+        self.incarnation, link = build_recovery(self.incarnation, self.finalities[-1], start_us)
+        self.links.append(link)
 
     def copy_prefix(self, height):
         prefix = MockLog()
         prefix.headers, prefix.blocks = self.headers[: height + 1], self.blocks[: height + 1]
+        prefix.finalities, prefix.incarnation, prefix.links = self.finalities[: height + 1], self.incarnation, [*self.links]
         return prefix
 
     def prove_freshness(self, request):
-        nonces, head = encode_list([request.body[9:]]), self.headers[-1]
-        bound = struct.pack("<QQ", head.height, head.timestamp_us)
-        statements = sign_as_quorum("commit-statement", 3, compute_hash("freshness-challenge", nonces, 3), bound)
-        return encode_answer("FreshnessProof", bytes(8) + nonces + statements)
+        return prove_freshness(request, self.headers[-1], self.finalities[-1], incarnation=self.incarnation)
 
     def get_reply(self, request):
+        if request.query == "EpochProofs":
+            return encode_answer("EpochProofs", encode_list(self.links))
         if request.query == "Blocks":
             blocks = self.blocks[struct.unpack_from("<Q", request.body, 9)[0] :]
-            finality = b"\1" + build_finality(self.headers[-1]) if blocks else b"\0"
+            finality = b"\1" + self.finalities[-1] if blocks else b"\0"
             return encode_answer("Blocks", encode_list([struct.pack("<I", len(b)) + b for b in blocks]) + finality)
         selector, value = SELECTORS[request.body[9]], int.from_bytes(request.body[10:], "little")
         if selector == "Position":
-            header = next(header for header in self.headers if value < header.end_position)
-        else:
-            header = self.headers[value if selector == "Height" else -1]
-        return encode_answer("Finality", build_finality(header) if header.height else encode_header(header) + bytes(5))
+            value = sum(header.end_position <= value for header in self.headers)
+        if value >= len(self.headers):
+            return NOT_FOUND_REPLY
+        return encode_answer("Finality", self.finalities[-1 if selector == "Latest" else value])
 
 
 def serve_log(start_server, log, get_reply=None):

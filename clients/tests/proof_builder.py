@@ -26,8 +26,9 @@ def compute_hash(tag, data, version=1):
     return blake3(data, key=f"attestlog/{version}/{tag}".encode().ljust(32, b"\0")).digest()
 
 
-def compute_digest(tag, cluster_id, payload, version=1):
-    return compute_hash(tag, cluster_id + bytes(8) + blake3(payload).digest(), version)
+def compute_digest(tag, cluster_id, payload, version=1, incarnation=b""):
+    """`incarnation` is empty for the initial one."""
+    return compute_hash(tag, cluster_id + bytes(8) + blake3(payload).digest() + incarnation, version)
 
 
 def encode_list(items):
@@ -63,17 +64,26 @@ def sign_digest(node_index, digest):
     return SigningKey(bytes.fromhex(VECTORS["node_seeds"][node_index])).sign(digest).signature
 
 
-def build_finality(*headers, signers=(0, 1, 2), phase=1, cluster_id=None, sign=sign_digest):
+def build_finality(*headers, signers=(0, 1, 2), phase=1, cluster_id=None, sign=sign_digest, incarnation=b""):
     encoded = list(map(encode_header, headers))
     vote = struct.pack("<BQQ", phase, 1, headers[-1].height) + compute_hash("header", encoded[-1])
-    digest = compute_digest("vote", cluster_id or headers[0].cluster_id, vote)
+    digest = compute_digest("vote", cluster_id or headers[0].cluster_id, vote, incarnation=incarnation)
     signatures = [struct.pack("<H", index) + sign(index, digest) for index in signers]
-    return encoded[0] + encode_list(encoded[1:]) + b"\1" + vote + encode_list(signatures)
+    certificate = bytes([phase | 0x80 * bool(incarnation)]) + vote[1:] + encode_list(signatures) + incarnation
+    return encoded[0] + encode_list(encoded[1:]) + b"\1" + certificate
 
 
-def sign_as_quorum(tag, version, payload, fields=b""):
-    digest = compute_digest(tag, GENESIS.cluster_id, payload + fields, version)
-    return encode_list([struct.pack("<H", index) + fields + sign_digest(index, digest) for index in range(3)])
+def sign_as_quorum(tag, version, payload, fields=b"", incarnation=b"", cluster_id=GENESIS.cluster_id, sign=sign_digest, signers=(0, 1, 2)):
+    digest = compute_digest(tag, cluster_id, payload + fields, version, incarnation)
+    return encode_list([struct.pack("<H", index) + fields + sign(index, digest) for index in signers])
+
+
+def build_recovery(parent, base_finality, start_us):
+    """Returns the id and the link of a recovery of the incarnation `parent`. `base_finality` has no descendants."""
+    header, certificate = base_finality[: HEADER_LAYOUT.size], base_finality[HEADER_LAYOUT.size + 4 :]
+    proposal = parent.ljust(32, b"\0") + header + certificate + bytes(4) + struct.pack("<Q", start_us) + bytes(4)
+    incarnation = compute_hash("incarnation", proposal, 4)
+    return incarnation, b"\xff" + proposal + sign_as_quorum("recovery-approval", 4, incarnation, incarnation=parent)
 
 
 def build_header(parent=GENESIS.header, **fields):
@@ -121,11 +131,6 @@ def build_absence(node_index, *ids, cluster_id=GENESIS.cluster_id, sign=sign_dig
     payload = encode_list([operation_id.bytes for operation_id in ids])
     signature = sign(node_index, compute_digest("absence", cluster_id, payload))
     return struct.pack("<H", node_index) + payload + signature
-
-
-def build_epoch_confirmation(node_index, nonce, cluster_id=GENESIS.cluster_id, sign=sign_digest):
-    digest = compute_digest("epoch-confirmation", cluster_id, nonce, version=2)
-    return struct.pack("<H", node_index) + sign(node_index, digest)
 
 
 def flip_bit(data, offset):

@@ -10,7 +10,7 @@ from functools import partial
 from uuid import UUID
 
 import pytest
-from attestlog import create_open_account, create_transfer
+from attestlog import UnavailableError, create_open_account, create_transfer
 from client_cluster import create_client
 from drivers import ClientError, Driver, get_statuses
 from mock_server import CLOSE_CONNECTION, forward_request
@@ -89,7 +89,7 @@ def test_altered_or_replayed_balance_is_never_returned(cluster, connect, start_s
 def test_no_number_of_servers_can_deny_an_account(cluster, connect, start_server, lie):
     account, replies = next(unopened_accounts), {}
     forward = partial(forward_request, cluster)
-    start_server = partial(start_server, confirm_epoch=forward, prove_freshness=forward)
+    start_server = partial(start_server, prove_freshness=forward)
 
     def record_reply(request):
         replies[request.query] = forward_request(cluster, request)
@@ -113,12 +113,15 @@ def test_unknown_account_needs_a_third_of_the_stake_and_a_confirmed_epoch(cluste
     # The stakes are 3, 2, 2 and 2.
     minority = [cluster.urls[name] for name in ("sequencer-0", "observer-0", "verifier-1")]
     third = [*minority, cluster.urls["verifier-2"]]
-    confirming_server = start_server(503, confirm_epoch=partial(forward_request, cluster))
-    for nodes in ([*minority, confirming_server], third):
-        with pytest.raises(ClientError, match=r"^unavailable: timeout"):
-            connect(nodes=nodes).read_balance(UNKNOWN_ACCOUNT, timeout=1)
-    for nodes in ([*third, confirming_server], [*third, cluster.urls["verifier-0"]]):
-        assert connect(nodes=nodes).read_balance(UNKNOWN_ACCOUNT) is None
+    with pytest.raises(ClientError, match=r"^unavailable: timeout"):
+        connect(nodes=minority).read_balance(UNKNOWN_ACCOUNT, timeout=1)
+    assert connect(nodes=third).read_balance(UNKNOWN_ACCOUNT) is None
+    gateway = start_server(get_reply=partial(forward_request, cluster), prove_freshness=lambda request: 503)
+    client = create_client(cluster, gateway_urls=[gateway.url], node_urls=[])
+    with pytest.raises(UnavailableError):
+        client.read_account(UNKNOWN_ACCOUNT, min_height=0, timeout=2)
+    gateway.prove_freshness = None
+    assert client.read_account(UNKNOWN_ACCOUNT, min_height=0) is None
 
 
 @pytest.mark.parametrize("is_signing", [False, True], ids=["gateway-signs", "client-signs"])

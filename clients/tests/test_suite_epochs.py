@@ -8,7 +8,7 @@ import pytest
 from attestlog import ProofVerifier, create_transfer
 from client_cluster import create_client
 from drivers import ClientError, get_statuses
-from mock_server import Evidence, confirm_epoch, forward_request, serve_proofs
+from mock_server import Evidence, forward_request, prove_freshness, serve_proofs
 from nacl.signing import SigningKey
 from proof_builder import build_absence, build_proof
 
@@ -75,8 +75,8 @@ def test_retired_keys_prove_nothing(cluster, history, connect, start_server, for
             return forged
         return 503 if request.query == "BoundaryLink" and not has_link else forward_request(cluster, request)
 
-    confirm = partial(confirm_epoch, cluster_id=genesis.cluster_id, sign=history.sign)
-    liar, informed = start_server(get_reply=get_reply, confirm_epoch=confirm), connect()
+    confirm = partial(prove_freshness, head=genesis.header, sign=history.sign)
+    liar, informed = start_server(get_reply=get_reply, prove_freshness=confirm), connect()
     informed.read_balance(1)
     proofs, checkpoint = informed.get_trust()
     # The forgery is well formed: with a quorum of retired keys, it deceives a client that knows no later epoch.
@@ -90,7 +90,7 @@ def test_third_of_a_past_epoch_and_a_lying_gateway_prove_no_expiry(cluster, hist
     forged = Evidence(statements=[build_absence(index, history.transfer.id, **options) for index in (0, 1)])
     liar = start_server(
         get_reply=lambda request: forged if request.query == "Lookup" else 503,
-        confirm_epoch=partial(confirm_epoch, signers=(0, 1), **options),
+        prove_freshness=partial(prove_freshness, head=cluster.client_genesis.header, sign=history.sign, signers=(0, 1)),
     )
     assert get_statuses(connect(liar).look_up(history.transfer)) == ["pending"]
 
@@ -115,7 +115,7 @@ def test_current_verifiers_confirm_an_old_block_that_has_no_link(cluster, histor
         server = "verifier-2" if request.query == "Lookup" else "gateway"
         return 503 if request.query == "BoundaryLink" else forward_request(cluster, request, server)
 
-    gateway = start_server(get_reply=get_reply, confirm_epoch=None, prove_freshness=None)
+    gateway = start_server(get_reply=get_reply, prove_freshness=None)
     client = connect(gateway)
     client.read_balance(1)
     assert client.look_up(history.transfer)[0].position == history.outcome.entry.position

@@ -72,7 +72,7 @@ async fn run_read(client: &Client, method: &str, arguments: Arguments<'_>) -> Re
             let mut state = state.unwrap_or(FollowerState::from(cursor));
             let batch = client.poll_log(&mut state).await?;
             let blocks = batch.blocks.iter().map(|block| BlockRecord::new(block, batch.first_position));
-            respond_with((encode_value(&state), Vec::from_iter(blocks)))
+            respond_with((encode_value(&state), batch.incarnation, Vec::from_iter(blocks)))
         }
         _ => report_unknown_method(method),
     }
@@ -85,7 +85,7 @@ pub(crate) fn run_verification(verifier: &ProofVerifier, method: &str, arguments
         Ok(statement)
     };
     match method {
-        "get_epoch_proofs" => respond_with(encode_value(&verifier.get_epochs().get_proofs(0))),
+        "get_epoch_proofs" => respond_with(encode_value(&verifier.get_epochs().get_links(0))),
         "get_checkpoint" => respond_with(verifier.get_epochs().get_checkpoint().to_string()),
         "verify_finality" => {
             respond_with(HeaderRecord::new(&verifier.verify_header(&arguments.decode::<Bytes>()?)?))

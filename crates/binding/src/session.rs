@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::sync::{Arc, Mutex};
 
 use attestlog_client::http::{Authorities, Client, ClientConfig, ClientError, ProofVerifier, decode_proof};
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Genesis, SignerIndex, SigningKey};
 use borsh::BorshDeserialize;
 
@@ -36,7 +36,7 @@ impl TrustSettings {
             epochs.require_checkpoint(checkpoint.parse().map_err(create_invalid_error)?)?;
         }
         for proofs in self.epoch_proofs {
-            epochs.append_proofs(decode_proof::<Vec<EpochProof>>("epoch_proofs", &proofs)?)?;
+            epochs.merge_links(decode_proof("epoch_proofs", &proofs)?)?;
         }
         Ok(epochs)
     }
@@ -173,6 +173,7 @@ impl Connection {
             verified_height,
             authorities,
             failure_logger: Some(Arc::new(log_failure)),
+            ..ClientConfig::default()
         };
         let runtime = get_runtime().map_err(|error| {
             ClientError::Unavailable(format!("cannot start the client's threads: {error}"))

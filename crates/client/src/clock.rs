@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use attestlog_clock::MachineTime;
 use attestlog_types::TransferId;
+use rand::TryRngCore;
+use rand::rngs::OsRng;
 
 /// The latest estimate of any reader in this process.
 static PROCESS_CLOCK: ClusterClock = ClusterClock::new();
@@ -57,4 +59,11 @@ pub fn set_cluster_time(time_us: u64) {
 /// Returns a random UUIDv7 at [`get_cluster_time_us`]. Store it before sending, so that a retry reuses it.
 pub fn generate_id() -> TransferId {
     TransferId::new(get_cluster_time_us() / 1000, rand::random())
+}
+
+/// The thread's generator would repeat its output in the children of a `fork`.
+pub(crate) fn read_random_bytes() -> [u8; 16] {
+    let mut bytes = [0; 16];
+    OsRng.try_fill_bytes(&mut bytes).expect("the system has a source of random bytes");
+    bytes
 }

@@ -1,61 +1,48 @@
-//! What the readers and submitters of one process share.
+//! The nodes' addresses and connections, which the readers and submitters of one process share. It finds the nodes again
+//! after every known key or address has retired.
 
-mod epochs;
-mod replaced_epoch;
-
-use std::cmp;
 use std::collections::{BTreeMap, HashMap};
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Duration;
 
 use attestlog_network::{
     ClientConnection, ConnectError, EpochStore, FrameReader, FrameSender, connect_client,
 };
-use attestlog_types::epoch::{EpochChain, Member};
+use attestlog_types::epoch::{EpochChain, EpochProof, Member};
 use attestlog_types::holdings::LogStart;
-use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, Scopes, ServerMessage};
-use attestlog_types::{
-    Currency, CurrencySource, FinalityProof, Genesis, Header, NodeIndex, PublicKey, VerifyError,
-};
-use parking_lot::RwLock;
+use attestlog_types::token::is_version_1_token;
+use attestlog_types::wire::{ClientRequest, Query, QueryReply, Scopes, ServerMessage, encode_frame};
+use attestlog_types::{FinalityProof, IncarnationId, NodeIndex, PublicKey, VerifyError};
+use futures_util::future::join_all;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
-pub(crate) use epochs::{has_current_signers, send_single_query};
+use crate::NodeError;
+use crate::peer::{Peer, confirm_committee, fetch_links};
+use crate::verifier::{ProofVerifier, is_same_committee};
 
-use crate::finality_verifier::FinalityVerifier;
-use crate::reader::{Connections, HeaderPresence};
-use crate::{LogChange, NodeError};
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The shortest time between two searches at one address.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+/// Gives the connections that are being opened to other nodes time to succeed.
+const ISOLATION_DELAY: Duration = Duration::from_millis(200);
+
+/// The connections to nodes of the client's incarnation.
+type OpenSenders = Mutex<Vec<(IncarnationId, FrameSender)>>;
 
 pub(crate) struct Cluster {
-    pub genesis: Arc<Genesis>,
-    /// Currencies never change, so no entry becomes stale.
-    pub currencies: parking_lot::Mutex<HashMap<CurrencySource, Option<Currency>>>,
-    epochs: watch::Sender<EpochChain>,
-    epoch_store: Option<EpochStore>,
-    /// When each address was last asked for later epochs. It is locked during the request.
-    search_times: parking_lot::Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
-    /// Of the latest connection to each node.
-    latest_senders: parking_lot::Mutex<HashMap<NodeIndex, FrameSender>>,
+    pub verifier: Arc<ProofVerifier>,
+    /// When each address was last asked for later links. It is locked during the request.
+    search_times: Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
+    senders: Arc<OpenSenders>,
     /// Client-port addresses by node name. They take precedence over those in an epoch's configuration.
     addresses: RwLock<BTreeMap<String, String>>,
     token: String,
     /// What each node granted to `token` in its last handshake.
     pub token_scopes: RwLock<HashMap<NodeIndex, Scopes>>,
     /// The oldest block that each node has last stated, unless its log begins at height 1.
-    pub oldest_headers: parking_lot::Mutex<HashMap<NodeIndex, LogStart>>,
-    verifier: FinalityVerifier,
-    /// The floor height that the caller has restored. Verified proofs raise the floor height above it.
-    floor_height: AtomicU64,
-    /// The highest certified header verified so far. It has no descendants.
-    latest_finality: watch::Sender<Option<Arc<FinalityProof>>>,
-    /// Set for good once two valid proofs conflict.
-    log_change: OnceLock<LogChange>,
-    /// Held by the task of `start_epoch_check`.
-    epoch_check_lock: Arc<tokio::sync::Mutex<()>>,
-    boundary_check: replaced_epoch::BoundaryCheck,
-    /// Held by the task of `start_header_check`.
-    header_check_lock: Arc<tokio::sync::Mutex<()>>,
+    pub oldest_headers: Mutex<HashMap<NodeIndex, LogStart>>,
 }
 
 impl Cluster {
@@ -65,47 +52,71 @@ impl Cluster {
         addresses: BTreeMap<String, String>,
         token: String,
     ) -> Self {
-        let addresses = RwLock::new(addresses);
+        let senders = Arc::<OpenSenders>::default();
+        let open_senders = senders.clone();
+        let handle_change = move |epochs: &EpochChain| {
+            // Their nodes have missed the recovery, and must get no envelope.
+            let mut senders = open_senders.lock();
+            senders.extract_if(.., |(id, _)| *id != epochs.get_incarnation()).for_each(|(_, it)| it.close());
+            if let Some((store, runtime)) =
+                epoch_store.clone().zip(tokio::runtime::Handle::try_current().ok())
+                && epochs.check_checkpoint_reached().is_ok()
+            {
+                let epochs = epochs.clone();
+                runtime.spawn_blocking(move || store(&epochs));
+            }
+        };
         Self {
-            currencies: Default::default(),
-            genesis: epochs.get_genesis().clone(),
-            epochs: watch::Sender::new(epochs),
-            epoch_store,
+            verifier: ProofVerifier::with_listener(epochs, Some(Arc::new(handle_change))).into(),
             search_times: Default::default(),
-            latest_senders: Default::default(),
-            addresses,
+            senders,
+            addresses: RwLock::new(addresses),
             token,
             token_scopes: Default::default(),
             oldest_headers: Default::default(),
-            verifier: Default::default(),
-            floor_height: AtomicU64::new(0),
-            latest_finality: watch::Sender::new(None),
-            log_change: OnceLock::new(),
-            epoch_check_lock: Arc::default(),
-            boundary_check: Default::default(),
-            header_check_lock: Arc::default(),
         }
+    }
+
+    pub fn get_latest_finality(&self) -> Option<Arc<FinalityProof>> {
+        self.verifier.get_head()
+    }
+
+    pub fn subscribe_to_epochs(&self) -> watch::Receiver<EpochChain> {
+        self.verifier.subscribe_to_epochs()
+    }
+
+    /// Like `ProofVerifier::verify_finality`, but fails once the log has changed.
+    pub fn verify_finality(&self, proof: &mut FinalityProof) -> Result<(), NodeError> {
+        self.verifier.verify_finality(proof)?;
+        Ok(self.verifier.check_head_survived()?)
     }
 
     pub fn set_address(&self, name: &str, address: String) {
         self.addresses.write().insert(name.into(), address);
     }
 
+    /// Returns the configured addresses. With `are_new`, only those of nodes that no known epoch has.
+    pub fn list_configured_addresses(&self, are_new: bool) -> Vec<String> {
+        let (epochs, addresses) = (self.verifier.get_epochs(), self.addresses.read());
+        let selected =
+            addresses.iter().filter(|(name, _)| !are_new || epochs.find_member_by_name(name).is_none());
+        selected.map(|(_, address)| address.clone()).collect()
+    }
+
     /// Returns the client-port address and the key of `member`.
     pub fn find_member_address(&self, member: &Member) -> Result<(String, PublicKey), NodeError> {
         let configured = self.addresses.read().get(&member.name).cloned();
-        match configured.or_else(|| Some(member.addresses.as_ref()?.client.clone())) {
-            Some(address) => Ok((address, member.public_key)),
-            None => {
-                Err(NodeError::Unreachable(format!("the addresses have no node named {:?}", member.name)))
-            }
-        }
+        let address = configured.or_else(|| Some(member.addresses.as_ref()?.client.clone()));
+        let describe_error =
+            || NodeError::Unreachable(format!("the addresses have no node named {:?}", member.name));
+        Ok((address.ok_or_else(describe_error)?, member.public_key))
     }
 
     fn find_node_address(&self, node: NodeIndex) -> Result<(String, PublicKey), NodeError> {
-        let member = self.read_member(node, Member::clone);
+        let epochs = self.verifier.get_epochs();
+        let member = epochs.find_member(node);
         self.find_member_address(
-            &member.ok_or_else(|| NodeError::Unreachable(format!("no epoch has node {node}")))?,
+            member.ok_or_else(|| NodeError::Unreachable(format!("no epoch has node {node}")))?,
         )
     }
 
@@ -114,188 +125,184 @@ impl Cluster {
         address: &str,
         key: PublicKey,
     ) -> Result<ClientConnection, ConnectError> {
-        connect_client(address, key, self.genesis.get_cluster_id(), &self.token).await
+        connect_client(address, key, self.verifier.get_genesis().get_cluster_id(), &self.token).await
     }
 
-    /// A failure can mean that `node` has a new key or has left, so it starts a search for later epochs.
+    /// Connects to `node`, whatever its incarnation. A failure can mean that it has a new key or has left, so that starts
+    /// a search for later links.
+    pub async fn open_connection(self: &Arc<Self>, node: NodeIndex) -> Result<ClientConnection, NodeError> {
+        let connect = async {
+            let (address, key) = self.find_node_address(node)?;
+            let result = self.connect_address(&address, key).await;
+            if let Err(error @ ConnectError::WrongKey { .. }) = &result {
+                self.search_links(vec![address.clone()]).await;
+                if self.find_node_address(node).is_ok_and(|(_, new_key)| new_key != key) {
+                    return Err(NodeError::Unreachable(error.to_string()));
+                }
+            }
+            result.map_err(|error| NodeError::from_connect_error(&address, &error))
+        };
+        let result = connect.await;
+        if let Ok(connection) = &result {
+            self.token_scopes.write().insert(node, connection.scopes);
+            let mut senders = self.senders.lock();
+            senders.retain(|(_, sender)| !sender.is_closed());
+            senders.push((connection.incarnation, connection.sender.clone()));
+        } else if self.is_isolated() {
+            let cluster = self.clone();
+            tokio::spawn(async move {
+                sleep(ISOLATION_DELAY).await;
+                if cluster.is_isolated() {
+                    cluster.search_links(cluster.list_configured_addresses(false)).await;
+                }
+            });
+        }
+        result
+    }
+
+    /// Returns a connection for envelopes. Its log has had a quorum and holds the verified head. It closes at a recovery.
     pub async fn connect_node(self: &Arc<Self>, node: NodeIndex) -> Result<ClientConnection, NodeError> {
-        let error = match self.find_node_address(node) {
-            Ok((address, key)) => match self.connect_address(&address, key).await {
-                Ok(connection) => {
-                    self.token_scopes.write().insert(node, connection.scopes);
-                    self.latest_senders.lock().insert(node, connection.sender.clone());
-                    return Ok(connection);
-                }
-                Err(error @ ConnectError::WrongKey { .. }) => {
-                    self.search_epochs(vec![address.clone()]).await;
-                    match self.find_node_address(node) {
-                        Ok((_, new_key)) if new_key != key => NodeError::Unreachable(error.to_string()),
-                        _ => {
-                            self.start_epoch_check();
-                            NodeError::from_connect_error(&address, &error)
-                        }
-                    }
-                }
-                Err(error) => NodeError::from_connect_error(&address, &error),
-            },
-            Err(error) => error,
-        };
-        if !self.has_open_connection() {
-            tokio::spawn(self.clone().search_if_isolated());
+        let connection = self.open_connection(node).await?;
+        if !self.verifier.is_started(true) {
+            confirm_committee(&Address(self, &self.find_node_address(node)?.0)).await?;
         }
-        Err(error)
+        self.check_incarnation(node, connection.incarnation)?;
+        self.verifier.check_head_survived()?;
+        Ok(connection)
     }
 
-    /// Verifies `proof` without trusting retired keys, and does not raise the floor height.
-    pub fn check_finality(self: &Arc<Self>, proof: &mut FinalityProof) -> Result<(), VerifyError> {
-        let epochs = self.get_epochs();
-        let result =
-            self.verifier.verify_proof(&epochs, proof, |header| epochs.check_certifying_keys(header));
-        // A proof from before the boundary fails whenever it needs a link, and says nothing about a restore.
-        let is_recent =
-            proof.get_certified_header().timestamp_us > epochs.get_latest().get_base_header().timestamp_us;
-        if result.is_err() && is_recent {
-            self.start_epoch_check();
+    /// A node keeps its `incarnation` while it runs. If that is another than this client's, nothing that it says counts,
+    /// and this asks it for the proof of its recovery.
+    pub fn check_incarnation(
+        self: &Arc<Self>,
+        node: NodeIndex,
+        incarnation: IncarnationId,
+    ) -> Result<(), NodeError> {
+        if incarnation == self.verifier.get_incarnation() {
+            return Ok(());
         }
-        result
+        self.verifier.check_not_left(incarnation)?;
+        self.start_search(vec![self.find_node_address(node)?.0]);
+        Err(NodeError::Unreachable(format!(
+            "it is in incarnation {incarnation}, which this client enters only after a round of a quorum with current \
+             keys, or with that incarnation's checkpoint"
+        )))
     }
 
-    /// Like `check_finality`, for a certified header that a blocking set of the latest committee has confirmed.
-    pub fn accept_confirmed_finality(&self, proof: &mut FinalityProof) -> Result<(), VerifyError> {
-        self.verifier.verify_proof(&self.get_epochs(), proof, |_| Ok(()))
+    /// A node announces each epoch on its connections, so only a client without any has to search.
+    fn is_isolated(&self) -> bool {
+        let incarnation = self.verifier.get_incarnation();
+        self.senders.lock().iter().all(|(id, sender)| *id != incarnation || sender.is_closed())
     }
 
-    /// Verifies `proof` and raises the floor height to its certified header. Afterwards `proof` holds a valid
-    /// certificate, which may be another than it arrived with.
-    pub fn verify_finality(self: &Arc<Self>, proof: &mut FinalityProof) -> Result<(), NodeError> {
-        self.check_finality(proof)?;
-        let header = *proof.get_certified_header();
-        let mut result = Ok(());
-        self.latest_finality.send_if_modified(|latest| {
-            if let Some(latest) = latest {
-                result = self.compare_headers(&latest.header, &header);
+    /// Handles `ServerMessage::Epoch` from `node`.
+    pub async fn handle_epoch_notice(
+        &self,
+        node: NodeIndex,
+        proof: Arc<EpochProof>,
+    ) -> Result<(), NodeError> {
+        let mut epochs = self.verifier.get_epochs();
+        match epochs.append_proof(proof) {
+            Ok(_) if epochs.check_checkpoint_reached().is_ok() => self.verifier.extend_epochs(&epochs),
+            Ok(_) | Err(VerifyError::UnknownEpoch { .. }) => {
+                fetch_links(&Address(self, &self.find_node_address(node)?.0)).await?
             }
-            let is_higher = latest.as_ref().is_none_or(|latest| latest.header.height < header.height);
-            let is_adopted = is_higher && result.is_ok() && self.log_change.get().is_none();
-            if is_adopted {
-                let certificate = proof.certificate.clone();
-                *latest = Some(Arc::new(FinalityProof { header, descendants: Vec::new(), certificate }));
+            Err(error @ VerifyError::ConflictingBoundaries { .. }) => {
+                tracing::error!(
+                    "{error}; compare the checkpoint of `attestlog epoch status` with the published one"
+                );
+                return Err(error.into());
             }
-            is_adopted
-        });
-        self.check_log_unchanged()?;
-        result
-    }
-
-    /// Records a log change if the final headers `known` and `other` cannot be in one chain. Timestamps rise
-    /// with the height, which exposes the new blocks of a restored log while it is still shorter.
-    ///
-    /// If `other` is the older one, its node has probably missed a restore, and must not stop this process. That fails,
-    /// and the verifiers are asked about `known`, which may have been dated ahead.
-    fn compare_headers(self: &Arc<Self>, known: &Header, other: &Header) -> Result<(), NodeError> {
-        let is_consistent = match other.height.cmp(&known.height) {
-            cmp::Ordering::Equal => other == known,
-            order => other.timestamp_us.cmp(&known.timestamp_us) == order,
-        };
-        if !is_consistent && other.timestamp_us < known.timestamp_us {
-            self.start_header_check(*known);
-            return Err(describe_replaced_log(other.height));
-        } else if !is_consistent {
-            self.record_log_change(LogChange::Replaced { height: known.height });
+            Err(error) => return Err(error.into()),
         }
         Ok(())
     }
 
-    /// Records a log change if the verifiers contradict `known`. It runs in the background, unless it is running.
-    fn start_header_check(self: &Arc<Self>, known: Header) {
-        if let Ok(runtime) = tokio::runtime::Handle::try_current()
-            && let Ok(guard) = self.header_check_lock.clone().try_lock_owned()
-        {
-            let connections = Connections::new(self.clone());
-            runtime.spawn(async move {
-                if connections.find_header_in_log(&known).await == Some(HeaderPresence::Contradicted) {
-                    connections.cluster.record_log_change(LogChange::Replaced { height: known.height });
+    /// Runs `search_links` in the background, for those of `addresses` that are due.
+    pub fn start_search(self: &Arc<Self>, mut addresses: Vec<String>) {
+        let times = self.search_times.lock();
+        addresses.retain(|address| {
+            times.get(address).is_none_or(|time| time.try_lock().is_ok_and(|it| is_due(*it)))
+        });
+        if !addresses.is_empty() {
+            let cluster = self.clone();
+            tokio::spawn(async move { cluster.search_links(addresses).await });
+        }
+    }
+
+    /// Asks `addresses` for later epochs and recoveries, except those that were asked recently. Waits for a search in
+    /// progress, and ends at a later committee.
+    pub async fn search_links(&self, addresses: Vec<String>) {
+        let search_address = |address: String| async move {
+            let last_time = self.search_times.lock().entry(address.clone()).or_default().clone();
+            let mut last_time = last_time.lock().await;
+            if is_due(*last_time) {
+                match fetch_links(&Address(self, &address)).await {
+                    Err(error @ NodeError::InvalidReply(_)) => tracing::warn!("{address}: {error}"),
+                    Err(error) => tracing::debug!(address, %error, "cannot fetch epoch proofs"),
+                    Ok(()) => {}
                 }
-                tokio::time::sleep(replaced_epoch::CHECK_INTERVAL).await;
-                drop(guard);
-            });
-        }
-    }
-
-    fn record_log_change(&self, change: LogChange) {
-        if self.log_change.set(change).is_ok() {
-            tracing::error!("{change}; this process refuses reads and submissions until it is restarted");
-        }
-    }
-
-    /// Checks a node's `reply` to `create_header_query(known)`. A restore closes every connection, so each new
-    /// one is checked once, before its proofs can replace `known` as the latest header.
-    pub fn check_header_reply(
-        self: &Arc<Self>,
-        known: &Header,
-        reply: Result<QueryReply, NodeError>,
-    ) -> Result<(), NodeError> {
-        match reply.map(|reply| reply.answer) {
-            Ok(Answer::Finality(proof)) if proof.header == *known => {}
-            Ok(Answer::Finality(mut proof)) if proof.header.height == known.height => {
-                self.check_finality(&mut proof)?;
-                self.compare_headers(known, &proof.header)?;
+                *last_time = Some(Instant::now());
             }
-            Ok(_) => {
-                return Err(NodeError::InvalidReply(format!(
-                    "expected the header of height {}",
-                    known.height
-                )));
-            }
-            // The node lacks that block, or the token cannot read.
-            Err(NodeError::Query(
-                QueryError::Pruned(_) | QueryError::Unavailable(_) | QueryError::Forbidden,
-            )) => {}
-            Err(error) => return Err(error),
+        };
+        let (mut epochs, committee) = (self.subscribe_to_epochs(), self.verifier.get_committee());
+        let has_advanced = |epochs: &EpochChain| !is_same_committee(epochs.get_latest(), &committee);
+        tokio::select! {
+            _ = join_all(addresses.into_iter().map(search_address)) => {}
+            () = async { drop(epochs.wait_for(has_advanced).await) } => {}
         }
-        Ok(self.check_log_unchanged()?)
-    }
-
-    pub fn check_log_unchanged(&self) -> Result<(), LogChange> {
-        self.log_change.get().map_or(Ok(()), |change| Err(*change))
-    }
-
-    pub fn get_latest_finality(&self) -> Option<Arc<FinalityProof>> {
-        self.latest_finality.borrow().clone()
-    }
-
-    pub fn subscribe_to_finality(&self) -> watch::Receiver<Option<Arc<FinalityProof>>> {
-        self.latest_finality.subscribe()
-    }
-
-    /// Returns the height of the latest finality proof. Unlike the floor height, callers cannot raise it.
-    pub fn get_verified_height(&self) -> u64 {
-        self.latest_finality.borrow().as_ref().map_or(0, |proof| proof.header.height)
-    }
-
-    pub fn get_floor_height(&self) -> u64 {
-        self.floor_height.load(Ordering::SeqCst).max(self.get_verified_height())
-    }
-
-    pub fn raise_floor_height(&self, height: u64) {
-        self.floor_height.fetch_max(height, Ordering::SeqCst);
     }
 }
 
-pub(crate) fn describe_replaced_log(height: u64) -> NodeError {
-    NodeError::InvalidReply(format!("its block at height {height} is of a log that a restore has replaced"))
+fn is_due(search_time: Option<Instant>) -> bool {
+    search_time.is_none_or(|time| time.elapsed() >= SEARCH_INTERVAL)
 }
 
-/// Transient, since the verifiers may still be adopting that node's blocks after a recovery.
-pub(crate) fn describe_unreached_height(height: u64) -> NodeError {
-    NodeError::Unreachable(format!(
-        "it has a block at height {height}, which a quorum of verifiers has not reached, as after a restore that it missed"
-    ))
+/// Whoever listens at an address. Proofs need no trusted server, so any key will do, unless the handshake would disclose
+/// the token to its holder.
+struct Address<'a>(&'a Cluster, &'a str);
+
+impl Peer for Address<'_> {
+    fn get_verifier(&self) -> &ProofVerifier {
+        &self.0.verifier
+    }
+
+    async fn send_request(&self, _: u64, query: Query) -> Result<QueryReply, NodeError> {
+        let Self(cluster, address) = *self;
+        let committee = cluster.verifier.get_committee();
+        let mut members = committee.get_nodes().filter_map(|node| cluster.find_node_address(node).ok());
+        let key = members.find(|(other, _)| other == address).map_or(PublicKey([0; 32]), |(_, key)| key);
+        let request = async {
+            let connection = match cluster.connect_address(address, key).await {
+                Err(ConnectError::WrongKey { actual, .. }) if !is_version_1_token(&cluster.token) => {
+                    cluster.connect_address(address, actual).await
+                }
+                result => result,
+            };
+            send_single_query(
+                connection.map_err(|error| NodeError::from_connect_error(address, &error))?,
+                query,
+            )
+            .await
+        };
+        let describe_timeout =
+            |_| NodeError::Unreachable(format!("{address} did not answer in {FETCH_TIMEOUT:?}"));
+        timeout(FETCH_TIMEOUT, request).await.map_err(describe_timeout)?
+    }
 }
 
-/// Returns the query for `check_header_reply`. Send it with `known.height` as `min_height`.
-pub(crate) fn create_header_query(known: &Header) -> Query {
-    Query::Finality(BlockSelector::Height(known.height))
+/// Returns the unverified reply to `query`, and closes `connection`. It has no timeout.
+pub(crate) async fn send_single_query(
+    mut connection: ClientConnection,
+    query: Query,
+) -> Result<QueryReply, NodeError> {
+    let frame = encode_frame(&ClientRequest::Query { request_id: 0, min_height: 0, query });
+    connection.sender.send(frame).map_err(|error| NodeError::Unreachable(error.to_string()))?;
+    loop {
+        if let ServerMessage::Reply { reply, .. } = read_message(&mut connection.reader).await? {
+            return Ok(*reply?);
+        }
+    }
 }
 
 /// Cancel safe.

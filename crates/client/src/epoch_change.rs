@@ -26,7 +26,7 @@ impl ReadinessSurvey {
     pub async fn collect(reader: &Reader, current: &EpochConfig, scheduled: &EpochConfig) -> Self {
         let (reader, config_hash) = (reader.with_timeout(READINESS_TIMEOUT), scheduled.compute_hash());
         let replies = join_all(scheduled.nodes.iter().map(|member| reader.read_readiness(member))).await;
-        let head_time_us = reader.get_cluster().get_latest_finality().map(|it| it.header.timestamp_us);
+        let head_time_us = reader.get_verifier().get_head().map(|it| it.header.timestamp_us);
         let time_us = reader.get_time_us().max(head_time_us.unwrap_or(0));
         let (mut statements, mut unready) = (Vec::new(), BTreeMap::new());
         for (member, reply) in scheduled.nodes.iter().zip(replies) {

@@ -5,7 +5,7 @@
 //! once a quorum has reported heights that the caller knows to be final. A false high reply is left out of that
 //! quorum, and a false low one cannot hide the honest one.
 //!
-//! A round counts only while its epoch is the latest known: a quorum of an epoch that has ended reports at least its
+//! A round counts only while its committee is the latest known: a quorum of an epoch that has ended reports at least its
 //! boundary, and whoever knows that to be final knows the next epoch.
 
 mod prover;
@@ -24,6 +24,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::reply_delays::ReplyDelays;
+use crate::verifier::is_same_committee;
 use crate::{FreshnessError, NodeError};
 pub use prover::{FreshnessProver, StatementTransport};
 use query_order::{QueryOrder, RoundPlan, take_replacements};
@@ -196,7 +197,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
                 return Ok(value.1);
             }
             let Round { committee, replies, .. } = later_round.as_deref().unwrap_or(round);
-            let is_current = committee.epoch == self.transport.get_committee().epoch;
+            let is_current = is_same_committee(committee, &self.transport.get_committee());
             let error = replies.lock().build_error(committee);
             if Instant::now() >= deadline || (is_current && matches!(error, FreshnessError::Rejected { .. }))
             {
@@ -281,7 +282,7 @@ impl<T: RoundTransport> FreshnessRounds<T> {
     }
 
     fn confirm_round(self: &Arc<Self>, round: &Round, height: u64) {
-        if self.transport.get_committee().epoch != round.committee.epoch {
+        if !is_same_committee(&self.transport.get_committee(), &round.committee) {
             // A later round also serves the reads of this one.
             return drop(self.join_round());
         }

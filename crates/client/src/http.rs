@@ -17,55 +17,47 @@
 //! # }
 //! ```
 
-mod accounts;
 mod batcher;
-mod blocks;
 mod collector;
 mod connector;
-mod continuity;
-mod epochs;
 mod error;
-mod evidence;
 mod follower;
-mod fork_safe_lock;
-mod freshness;
 mod keyed;
 mod keyed_members;
 mod lookup;
 mod pool;
+mod reads;
 mod renewal;
-mod replaced_epoch;
-mod replaced_log;
 mod server;
 mod submit;
 mod time;
-mod verifier;
+mod transport;
 
-use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Currency, Genesis, KeyHash, SignerIndex, SigningKey, TransferId};
-use rand::TryRngCore;
-use rand::rngs::OsRng;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-pub use accounts::{AccountRead, ProvenAccount};
 pub use collector::OutcomeReport;
-pub use connector::{Authorities, TcpConnector, create_tcp_connector};
+pub use connector::{Authorities, ProxyRule, TcpConnector, create_tcp_connector};
 pub use error::ClientError;
 pub use follower::{Cursor, EntryBatch, FollowerState};
 pub use lookup::LookupItem;
 use pool::ServerPool;
+pub use reads::{AccountRead, ProvenAccount};
 use server::Server;
-pub use verifier::{ProofVerifier, decode_proof};
+pub use transport::HttpTransport;
 
-use crate::clock::ClusterClock;
-use crate::get_cluster_time_us;
-use crate::stated_pauses::StatedPauses;
+use crate::clock::read_random_bytes;
+pub use crate::verifier::{ProofVerifier, decode_proof};
+use crate::{Reader, get_cluster_time_us};
+
+/// Makes one attempt at each read, in which it asks each server at most once.
+pub type HttpReader = Reader<HttpTransport>;
 
 /// Holds the cluster id of the genesis that a client trusts. A gateway of another cluster refuses its submissions.
 pub const CLUSTER_HEADER: &str = "attestlog-cluster";
@@ -102,6 +94,7 @@ pub struct ClientConfig {
     /// The [`Client::get_verified_height`] of an earlier client.
     pub verified_height: u64,
     pub authorities: Authorities,
+    pub proxy_rule: ProxyRule,
     /// Without one, failures are `tracing` events.
     pub failure_logger: Option<FailureLogger>,
 }
@@ -115,47 +108,25 @@ pub struct Client {
     min_height: Option<u64>,
 }
 
-type CheckTime = tokio::sync::Mutex<Option<Instant>>;
-
 struct Shared {
-    trust: Arc<Trust>,
-    clock: ClusterClock,
-    clock_start: OnceCell<()>,
-    /// When a lookup last checked for a restore. It is locked during that check.
-    lookup_check_time: Arc<CheckTime>,
-    /// By `min_height`, the start of the last check that let an absence count. It is locked during such a check.
-    absence_checks: std::sync::Mutex<HashMap<Option<u64>, Weak<CheckTime>>>,
+    settings: Arc<Settings>,
     gateways: ServerPool,
-    nodes: ServerPool,
-    /// The gateways, then the nodes. They back off separately from the same URLs in the pools above.
-    readers: ServerPool,
-}
-
-/// The state that every server's requests use.
-struct Trust {
-    verifier: Arc<ProofVerifier>,
-    verified_height: Arc<AtomicU64>,
-    continuity: Arc<continuity::LogContinuity>,
-    epoch_confirmer: epochs::EpochConfirmer,
-    boundary_check: replaced_epoch::BoundaryCheck,
-    /// By the URL of a node.
-    stated_pauses: StatedPauses<String>,
+    /// Its servers back off separately from the same URLs in `gateways`.
+    reader: HttpReader,
+    /// `reader` with a `min_height` of 0. Only the reads of one reader share requests.
+    any_height_reader: HttpReader,
+    clock_start: OnceCell<()>,
     /// The size of the next request for blocks. All servers share it, as they may share a slow link.
     run_bytes: AtomicU32,
+}
+
+/// What every server's requests use.
+struct Settings {
+    verifier: Arc<ProofVerifier>,
     signer: Option<(SignerIndex, SigningKey)>,
     key_namespace: String,
     allowed_currencies: Vec<Currency>,
     failure_logger: Option<FailureLogger>,
-}
-
-impl Trust {
-    fn get_verified_height(&self) -> u64 {
-        self.verified_height.load(Ordering::SeqCst)
-    }
-
-    fn raise_verified_height(&self, height: u64) {
-        self.verified_height.fetch_max(height, Ordering::SeqCst);
-    }
 }
 
 impl Client {
@@ -170,56 +141,52 @@ impl Client {
 
     /// Starts from the epochs of an earlier client's verifier, or from a chain that requires a checkpoint.
     pub fn from_epochs(epochs: EpochChain, config: ClientConfig) -> Result<Self, ClientError> {
-        Self::from_verified_state(ProofVerifier::new(epochs).into(), Arc::default(), Arc::default(), config)
+        Self::from_verifier(ProofVerifier::new(epochs).into(), config)
     }
 
     /// Returns a client with connections of its own. It shares everything that this one has verified, or will.
     pub fn with_new_connections(&self, config: ClientConfig) -> Result<Self, ClientError> {
-        let Trust { verifier, verified_height, continuity, .. } = &*self.shared.trust;
-        Self::from_verified_state(verifier.clone(), verified_height.clone(), continuity.clone(), config)
+        Self::from_verifier(self.get_verifier().clone(), config)
     }
 
-    fn from_verified_state(
-        verifier: Arc<ProofVerifier>,
-        verified_height: Arc<AtomicU64>,
-        continuity: Arc<continuity::LogContinuity>,
-        config: ClientConfig,
-    ) -> Result<Self, ClientError> {
+    /// In a child of `fork`, makes this new client detect the loss of a block that `parent` has verified.
+    pub fn inherit_headers(&self, parent: &Self) {
+        self.get_verifier().inherit_state(parent.get_verifier());
+    }
+
+    fn from_verifier(verifier: Arc<ProofVerifier>, config: ClientConfig) -> Result<Self, ClientError> {
         if config.gateway_urls.is_empty() && config.node_urls.is_empty() {
             return Err(ClientError::Invalid("gateway_urls and node_urls need at least one URL".into()));
         }
         let urls = config.gateway_urls.iter().chain(&config.node_urls);
         let tls_config = connector::create_tls_config(&config.authorities, urls)?;
-        let trust = Arc::new(Trust {
-            verifier,
-            verified_height,
-            continuity,
-            epoch_confirmer: Default::default(),
-            boundary_check: Default::default(),
-            stated_pauses: Default::default(),
-            run_bytes: blocks::RUN_BYTES.into(),
+        verifier.raise_floor_height(config.verified_height);
+        let settings = Arc::new(Settings {
+            verifier: verifier.clone(),
             signer: config.signer,
             key_namespace: config.key_namespace.unwrap_or_else(|| "default".into()),
             allowed_currencies: config.allowed_currencies,
             failure_logger: config.failure_logger,
         });
-        trust.raise_verified_height(config.verified_height);
         let create_servers = |urls: &[String], token: &str, is_gateway| -> Result<Vec<_>, _> {
-            urls.iter().map(|url| Server::new(url, token, is_gateway, &tls_config, trust.clone())).collect()
+            let create_connector = |uri: &_| connector::create_connector(uri, &tls_config, config.proxy_rule);
+            urls.iter()
+                .map(|url| Server::new(url, token, is_gateway, create_connector, settings.clone()))
+                .collect()
         };
         let create_gateways = || create_servers(&config.gateway_urls, &config.gateway_token, true);
-        let create_nodes = || create_servers(&config.node_urls, &config.node_token, false);
+        let nodes = create_servers(&config.node_urls, &config.node_token, false)?;
+        let transport = HttpTransport::new(ServerPool::new(create_gateways()?.into_iter().chain(nodes)));
+        let reader =
+            Reader::from_transport(verifier, transport, Arc::default()).with_timeout(reads::READ_TIMEOUT);
         let shared = Shared {
             gateways: ServerPool::new(create_gateways()?),
-            nodes: ServerPool::new(create_nodes()?),
-            readers: ServerPool::new(create_gateways()?.into_iter().chain(create_nodes()?)),
-            clock: ClusterClock::new(),
+            any_height_reader: reader.with_min_height(0),
+            reader,
             clock_start: OnceCell::new(),
-            lookup_check_time: Arc::default(),
-            absence_checks: Default::default(),
-            trust,
+            run_bytes: reads::RUN_BYTES.into(),
+            settings,
         };
-        shared.trust.epoch_confirmer.set_servers(&shared.readers.servers);
         Ok(Self { shared: Arc::new(shared), timeout: Self::DEFAULT_TIMEOUT, min_height: None })
     }
 
@@ -235,24 +202,28 @@ impl Client {
 
     /// Returns the highest height that a proof has shown. No later read of an account or the head is below it.
     pub fn get_verified_height(&self) -> u64 {
-        self.shared.trust.get_verified_height()
+        self.shared.reader.get_floor_height()
     }
 
     pub fn get_verifier(&self) -> &Arc<ProofVerifier> {
-        &self.shared.trust.verifier
+        &self.shared.settings.verifier
     }
 
     fn create_deadline(&self) -> Instant {
         Instant::now() + self.timeout
     }
 
-    /// Returns the lowest height at which current state may be read.
-    fn get_floor_height(&self) -> u64 {
-        self.get_verified_height().max(self.min_height.unwrap_or(0))
+    /// Returns the reader behind this client's reads. It can also read states and past headers.
+    pub fn get_reader(&self) -> HttpReader {
+        match self.min_height {
+            None => self.shared.reader.clone(),
+            Some(height) if height <= self.get_verified_height() => self.shared.any_height_reader.clone(),
+            Some(height) => self.shared.reader.with_min_height(height),
+        }
     }
 
-    fn is_fresh(&self) -> bool {
-        self.min_height.is_none()
+    fn get_readers(&self) -> &ServerPool {
+        &self.shared.reader.get_transport().pool
     }
 }
 
@@ -263,10 +234,4 @@ pub fn generate_fork_safe_id() -> TransferId {
 
 pub(crate) fn create_fork_safe_id(time_ms: u64) -> TransferId {
     TransferId::new(time_ms, u128::from_le_bytes(read_random_bytes()))
-}
-
-fn read_random_bytes() -> [u8; 16] {
-    let mut bytes = [0; 16];
-    OsRng.try_fill_bytes(&mut bytes).expect("the system has a source of random bytes");
-    bytes
 }

@@ -23,21 +23,23 @@
 //! # }
 //! ```
 
-mod block_checks;
+// `Transport` is private, so that no caller depends on it.
+#![allow(private_bounds)]
+
 mod clock;
 mod cluster;
 mod epoch_change;
 mod error;
-mod finality_verifier;
 mod freshness;
 pub mod http;
 mod outcome;
+mod peer;
 mod reader;
 mod renewal;
 mod reply_delays;
-mod stated_pauses;
 mod stored_operations;
 mod submitter;
+mod verifier;
 
 pub use attestlog_types::receipt::UnknownReason;
 pub use clock::{generate_id, get_cluster_time_us, get_unix_time_us, set_cluster_time};
@@ -48,8 +50,8 @@ pub use freshness::{
 };
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{
-    AccountRead, AccountsProof, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, Reader,
-    VerifiedManifest,
+    AccountRead, AccountsProof, BlockBatch, BlockCursor, BlockStream, HistoryPage, HoldRead, NodeTransport,
+    Reader, VerifiedManifest,
 };
 pub use renewal::{RenewalError, check_receipt_in_log, renew_receipt};
 pub use stored_operations::{deserialize_operations, serialize_operations};
@@ -59,8 +61,8 @@ pub use submitter::{Submitter, SubmitterConfig, SubmitterStatistics};
 
 /// The submitter without I/O or clocks, for a program that supplies its own, such as the simulator.
 pub mod engine {
-    pub use crate::reader::iter_outcomes;
     pub use crate::submitter::{
         Engine, Event, EventDecoder, LookupReport, LookupRequest, Now, REMOVAL_GRACE,
     };
+    pub use crate::verifier::iter_outcomes;
 }

@@ -30,8 +30,8 @@ pub async fn renew_receipt<E, F: Future<Output = Result<RenewedHeader, E>>>(
     Ok(stored.replace_finality(renewed.into()).map_err(RenewalError::Invalid)?.encode())
 }
 
-/// Fails if the log has another block than `receipt`, whose certificate stays valid after a restore has dropped that
-/// block. `read_header` takes a height and returns its verified header, or `None` if it is pruned.
+/// Fails if the log has another block than `receipt`, whose certificate stays valid if a recovery of release 0.3.0 or
+/// earlier has dropped it. `read_header` takes a height and returns its verified header, or `None` if it is pruned.
 pub async fn check_receipt_in_log<E, F: Future<Output = Result<Option<Header>, RenewalError<E>>>>(
     receipt: &[u8],
     read_header: impl FnOnce(u64) -> F,

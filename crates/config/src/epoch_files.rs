@@ -39,10 +39,8 @@ fn load_valid_epochs(genesis_path: &Path) -> Result<(EpochChain, Option<anyhow::
         require_checkpoint().with_context(|| format!("{} is invalid", path.display()))?;
     }
     let path = find_latest_proof_file(directory);
-    let append_links = |bytes: Vec<u8>| {
-        anyhow::Ok(chain.append_links(borsh::from_slice::<Vec<attestlog_types::epoch::ChainLink>>(&bytes)?)?)
-    };
-    let result = read_optional_file(&path)?.map_or(Ok(()), append_links);
+    let merge_links = |bytes: Vec<u8>| anyhow::Ok(chain.merge_links(borsh::from_slice(&bytes)?)?);
+    let result = read_optional_file(&path)?.map_or(Ok(()), merge_links);
     let describe_error =
         || format!("{} is invalid; without it, the proofs are fetched again", path.display());
     Ok((chain, result.with_context(describe_error).err()))

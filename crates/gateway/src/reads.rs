@@ -153,7 +153,7 @@ impl VerifiedReads {
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
             Query::EpochProofs { from_epoch } => {
-                Answer::EpochProofs(reader.get_epochs().get_proof_page(from_epoch))
+                Answer::EpochProofs(reader.get_epochs().get_link_page(from_epoch))
             }
             Query::BoundaryLink { height } => {
                 Answer::Finality(Box::new(reader.read_boundary_link(height).await?))
@@ -169,6 +169,10 @@ impl VerifiedReads {
                 return Err(QueryError::Invalid("only nodes hold blocks".into()));
             }
             Query::FreshnessProof { nonce } => Answer::FreshnessProof(reader.prove_freshness(nonce).await?),
+            Query::FreshHead { nonce } => {
+                let round = reader.prove_freshness(nonce).await?;
+                Answer::FreshHead { round, head: reader.get_verified_head().into() }
+            }
             Query::CommitHeight | Query::CommitStatement { .. } => {
                 return Err(QueryError::Invalid("only verifiers have a commit height".into()));
             }

@@ -65,7 +65,7 @@ struct RenewedReceipt {
     /// In hex. It is the request's if that is still valid.
     #[schema(value_type = String)]
     receipt: Hex,
-    /// The canonical list of `EpochProof`s from `known_epoch` on, in hex. Absent if it is empty.
+    /// The canonical list of epoch and recovery proofs from `known_epoch` on, in hex. Absent if it is empty.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     epoch_proofs: Option<Hex>,

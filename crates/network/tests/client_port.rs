@@ -41,9 +41,15 @@ impl Server {
         let authorize = Arc::new(move |credential: &Credential| {
             (credentials.contains(credential) && !flag.load(Ordering::SeqCst)).then_some(SCOPES)
         });
-        let listener =
-            ClientListener::bind("127.0.0.1:0", &derive_test_key("node"), CLUSTER_ID, authorize, limits)
-                .unwrap();
+        let listener = ClientListener::bind(
+            "127.0.0.1:0",
+            &derive_test_key("node"),
+            CLUSTER_ID,
+            Default::default(),
+            authorize,
+            limits,
+        )
+        .unwrap();
         Self { address: listener.get_local_address().to_string(), listener, is_revoked }
     }
 
@@ -67,7 +73,8 @@ impl Server {
 async fn node_learns_only_the_public_key_of_a_token() {
     let (token, key) = (format_token(&[7; 32]), derive_test_key("node"));
     let (authorize, limits) = (Arc::new(|_: &Credential| Some(SCOPES)), ClientLimits::default());
-    let mut listener = ClientListener::bind("127.0.0.1:0", &key, CLUSTER_ID, authorize, limits).unwrap();
+    let mut listener =
+        ClientListener::bind("127.0.0.1:0", &key, CLUSTER_ID, Default::default(), authorize, limits).unwrap();
     let address = listener.get_local_address().to_string();
     let _client = connect_client(&address, key.get_public_key(), CLUSTER_ID, &token).await.unwrap();
     // A token in the `Hello` would give `Credential::TokenHash`.

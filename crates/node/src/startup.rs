@@ -300,6 +300,7 @@ async fn start_client_servers(
         &addresses.client.to_string(),
         &replica.get_membership().key,
         replica.genesis.get_cluster_id(),
+        replica.get_committee().get_incarnation(),
         Arc::new(move |credential| client_tokens.authorize_credential(credential)),
         ClientLimits {
             max_connections: budget.client_connections,

@@ -100,7 +100,7 @@ impl Replica {
                 return Err(QueryError::Unavailable("a sequencer keeps no account histories".into()));
             }
             Query::EpochProofs { from_epoch } => {
-                let proofs = self.get_membership().epochs.get_proof_page(*from_epoch);
+                let proofs = self.get_membership().epochs.get_link_page(*from_epoch);
                 return Ok(QueryReply { height: 0, answer: Answer::EpochProofs(proofs) });
             }
             Query::BoundaryLink { height } => {
@@ -126,6 +126,7 @@ impl Replica {
                 return Ok(QueryReply { height: 0, answer: Answer::CommitStatement(statement) });
             }
             Query::FreshnessProof { .. }
+            | Query::FreshHead { .. }
             | Query::Status
             | Query::Reports
             | Query::Holdings

@@ -136,7 +136,6 @@ impl LogReader {
             lifetime_ms: state.policy.find_lifetime_ms(),
             unreadable_ranges: Vec::new(),
             awaited_ranges: limit_ranges(awaited_ranges),
-            replaced_times_us: Vec::new(),
             log_start: None,
             peer_log_starts: Vec::new(),
         };

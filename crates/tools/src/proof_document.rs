@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_types::epoch::EpochProof;
+use attestlog_types::epoch::ChainLink;
 use serde::de::{Deserialize, Deserializer, Error, MapAccess, Visitor};
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -51,7 +51,7 @@ impl Fields {
     }
 
     /// Removes the epoch proofs, and returns them unverified.
-    pub fn take_epoch_proofs(&mut self) -> Result<Vec<EpochProof>> {
+    pub fn take_epoch_proofs(&mut self) -> Result<Vec<ChainLink>> {
         let Some(digits) = self.take_optional_string(EPOCH_PROOFS_FIELD)? else { return Ok(Vec::new()) };
         let bytes = const_hex::decode(digits).context("the epoch proofs are not hexadecimal")?;
         borsh::from_slice(&bytes).with_context(|| format!("the {EPOCH_PROOFS_FIELD} is malformed"))

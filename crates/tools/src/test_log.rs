@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::{StateChunk, StateManifest, generate_accounts};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, derive_test_key};
 use attestlog_types::wire::BlockSelector;
@@ -92,6 +92,7 @@ impl TestLog {
             access: Box::new(self),
             min_height: 0,
             is_archive: true,
+            is_replaced: false,
         }
     }
 }
@@ -151,8 +152,8 @@ fn generate_operation(random: &mut StdRng, hold_ids: &mut Vec<TransferId>, time_
 }
 
 impl LogAccess for TestLog {
-    fn read_epoch_proofs(&self, _: u64) -> Result<Vec<std::sync::Arc<EpochProof>>> {
-        Ok(Vec::new())
+    fn update_epochs(&self, _: &mut EpochChain) -> Result<()> {
+        Ok(())
     }
 
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {

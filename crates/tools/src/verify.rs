@@ -109,7 +109,7 @@ fn verify_document(mut epochs: EpochChain, kind: ProofKind, text: &str) -> Resul
         return verify_proof(&epochs, kind, text, None);
     }
     let mut document = Fields::parse(text)?;
-    epochs.append_proofs(document.take_epoch_proofs()?).map_err(add_hint)?;
+    epochs.merge_links(document.take_epoch_proofs()?).map_err(add_hint)?;
     match kind {
         ProofKind::Receipt if document.has_field("results") => verify_submission(&epochs, document),
         _ => verify_object(&epochs, kind, document),
@@ -228,7 +228,7 @@ fn verify_stored<T: InclusionProof>(epochs: &EpochChain, bytes: &[u8], field: &s
 
 fn add_hint(error: VerifyError) -> anyhow::Error {
     match error {
-        VerifyError::UnknownEpoch { .. } => {
+        VerifyError::UnknownEpoch { .. } | VerifyError::UnknownIncarnation(_) => {
             anyhow!("{error}; put the cluster's epochs.bin beside the genesis")
         }
         _ => error.into(),

@@ -33,8 +33,6 @@ pub struct Holdings {
     pub unreadable_ranges: Vec<RangeInclusive<u64>>,
     /// The heights that the node lacks, and expects to get by a backfill or a repair.
     pub awaited_ranges: Vec<RangeInclusive<u64>>,
-    /// Always empty.
-    pub replaced_times_us: Vec<RangeInclusive<u64>>,
     /// The block of [`Self::find_start_height`], unless the node stores an older one that awaits a repair.
     pub log_start: Option<LogStart>,
     /// The `log_start` that each peer has last stated, for a client that cannot reach that peer. Peers get none.

@@ -1,25 +1,58 @@
 //! Renewals: the signatures of a current quorum on a header that retired keys certified. `docs/stored-proofs.md`
 //! specifies them.
 
+use std::io::{Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::epoch::{EpochChain, HeaderPath};
 use crate::genesis::MAX_NODES;
-use crate::{Committee, Domain, Header, NodeIndex, Signature, SigningKey, VerifyError};
+use crate::{
+    Committee, DecodeError, Domain, Header, IncarnationId, NodeIndex, Signature, SigningKey, VerifyError,
+};
 
 const DOMAIN: Domain = Domain::new("attestlog/2/renewal");
+/// In the encoded epoch: the id of an incarnation follows the signatures.
+const HAS_INCARNATION: u64 = 1 << 63;
 
 /// Says that a header is final. Decoding does not verify it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Renewal {
     /// That of the signers.
     pub epoch: u64,
+    pub incarnation: IncarnationId,
     /// In ascending order of verifier.
-    #[borsh(deserialize_with = "crate::bounded::read_list::<MAX_NODES, _>")]
     pub signatures: Vec<(NodeIndex, Signature)>,
 }
 
+impl BorshSerialize for Renewal {
+    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let incarnation = Some(self.incarnation).filter(|id| !id.is_initial());
+        (self.epoch | incarnation.map_or(0, |_| HAS_INCARNATION), &self.signatures).serialize(writer)?;
+        incarnation.map_or(Ok(()), |id| id.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Renewal {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
+        let tagged_epoch = u64::deserialize_reader(reader)?;
+        let signatures = crate::bounded::read_list::<MAX_NODES, _>(reader)?;
+        let incarnation = (tagged_epoch & HAS_INCARNATION != 0)
+            .then(|| IncarnationId::deserialize_reader(reader))
+            .transpose()?;
+        if incarnation.is_some_and(|id| id.is_initial()) {
+            return Err(DecodeError::new("the renewal encodes the initial incarnation").into());
+        }
+        let (epoch, incarnation) = (tagged_epoch & !HAS_INCARNATION, incarnation.unwrap_or_default());
+        Ok(Self { epoch, incarnation, signatures })
+    }
+}
+
 impl Renewal {
+    pub fn new(committee: &Committee, signatures: Vec<(NodeIndex, Signature)>) -> Self {
+        Self { epoch: committee.epoch, incarnation: committee.get_incarnation(), signatures }
+    }
+
     pub fn sign_header(committee: &Committee, key: &SigningKey, header: &Header) -> Signature {
         committee.sign_value(key, &DOMAIN, &header.compute_hash())
     }
@@ -33,10 +66,14 @@ impl Renewal {
         committee.verify_value(signer, &DOMAIN, &header.compute_hash(), signature)
     }
 
-    /// Checks that a quorum with the latest keys and stakes has signed `header`.
+    /// Checks that a quorum with the latest keys and stakes has signed `header`, and that no later recovery has replaced it.
     pub fn verify_header(&self, epochs: &EpochChain, header: &Header) -> Result<(), VerifyError> {
+        let block_hash = header.compute_hash();
+        epochs.get_lineage().check_survival(self.incarnation, header.height, &block_hash)?;
+        epochs.check_signing_epoch(self.incarnation, self.epoch)?;
         let committee = epochs.find_committee(self.epoch)?;
-        committee.verify_quorum_value(&self.signatures, &DOMAIN, &header.compute_hash())?;
+        let digest = committee.compute_value_digest_in(self.incarnation, &DOMAIN, &block_hash);
+        committee.verify_quorum_digest(&self.signatures, digest)?;
         epochs.check_stored_epoch(self.epoch)?;
         epochs.select_committee(header)?;
         epochs.check_current_keys(self.epoch)

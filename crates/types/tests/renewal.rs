@@ -53,7 +53,11 @@ impl Fixture {
         };
         RenewedHeader {
             header,
-            renewal: Renewal { epoch, signatures: signers.iter().map(sign_as).collect() },
+            renewal: Renewal {
+                epoch,
+                incarnation: Default::default(),
+                signatures: signers.iter().map(sign_as).collect(),
+            },
         }
     }
 

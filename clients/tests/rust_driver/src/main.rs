@@ -8,7 +8,7 @@ use attestlog_client::http::{
     Client, ClientConfig, ClientError, Cursor, FollowerState, LookupItem, OutcomeReport,
 };
 use attestlog_client::{Outcome, deserialize_operations};
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Genesis, SigningKey};
 
 #[tokio::main(worker_threads = 2)]
@@ -51,7 +51,7 @@ async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<S
             epochs.require_checkpoint(checkpoint.parse()?)?;
         }
         if !proofs.is_empty() {
-            epochs.append_proofs(borsh::from_slice::<Vec<EpochProof>>(&const_hex::decode(proofs)?)?)?;
+            epochs.merge_links(borsh::from_slice(&const_hex::decode(proofs)?)?)?;
         }
         clients.push(Client::from_epochs(epochs, config)?);
         return Ok(vec![(clients.len() - 1).to_string()]);
@@ -79,7 +79,7 @@ async fn run_command(clients: &mut Vec<Client>, fields: &[&str]) -> Result<Vec<S
         }
         ("get_trust", _) => {
             let epochs = client.get_verifier().get_epochs();
-            vec![const_hex::encode(borsh::to_vec(epochs.get_proofs(0))?), epochs.get_checkpoint().to_string()]
+            vec![const_hex::encode(borsh::to_vec(&epochs.get_links(0))?), epochs.get_checkpoint().to_string()]
         }
         ("verify_receipt", [receipt]) => {
             vec![

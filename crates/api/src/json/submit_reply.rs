@@ -26,7 +26,7 @@ pub struct SubmitReply {
 
 impl SubmitReply {
     pub(crate) fn is_large(&self) -> bool {
-        let proof_count = self.epochs.as_ref().map_or(0, |(epochs, epoch)| epochs.get_proofs(*epoch).len());
+        let proof_count = self.epochs.as_ref().map_or(0, |(epochs, epoch)| epochs.get_links(*epoch).len());
         SubmitResults::count_receipts(&self.outcomes, self.with_receipts) + proof_count > MAX_INLINE_RECEIPTS
     }
 
@@ -55,11 +55,11 @@ impl SubmitReply {
             writer.write_items(linked_entries).await?;
         }
         writer.write_text("]").await?;
-        let proofs = epochs.as_ref().map_or(&[][..], |(epochs, epoch)| epochs.get_proofs(*epoch));
+        let proofs = epochs.as_ref().map(|(epochs, epoch)| epochs.get_links(*epoch)).unwrap_or_default();
         if !proofs.is_empty() {
             writer.write_text(",\"epoch_proofs\":\"").await?;
             writer.write_hex(Hex::encode_value(&(proofs.len() as u32))).await?;
-            for proof in proofs {
+            for proof in &proofs {
                 writer.write_hex(Hex::encode_value(proof)).await?;
             }
             writer.write_text("\"").await?;

@@ -75,7 +75,8 @@ impl FromStr for Time {
     }
 }
 
-/// Returns the epoch proofs that a holder of those up to `known_epoch` lacks, if any.
+/// Returns the links that a holder of the epoch proofs up to `known_epoch` may lack, if any.
 pub fn encode_epoch_proofs(epochs: &EpochChain, known_epoch: u64) -> Option<Hex> {
-    (epochs.get_latest().epoch > known_epoch).then(|| Hex::encode_value(&epochs.get_proofs(known_epoch)))
+    let links = epochs.get_links(known_epoch);
+    (!links.is_empty()).then(|| Hex::encode_value(&links))
 }

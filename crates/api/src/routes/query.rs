@@ -84,12 +84,13 @@ fn classify_query(query: &Query) -> Option<ReadClass> {
     }
 }
 
-/// A client that submits must check the cluster's time, and verify receipts of any epoch. No answer holds an entry.
+/// A client that submits must check the cluster's time and incarnation, and verify receipts of any epoch. No answer holds an entry.
 fn is_needed_to_submit(query: &Query) -> bool {
     matches!(
         query,
         Query::EpochProofs { .. }
             | Query::EpochConfirmations { .. }
+            | Query::FreshHead { .. }
             | Query::BoundaryLink { .. }
             | Query::HeaderConfirmations { .. }
             | Query::Finality(BlockSelector::Latest)

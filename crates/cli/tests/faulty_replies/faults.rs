@@ -95,7 +95,9 @@ fn omit_content(answer: &mut Answer) {
         Answer::Reports(reports) => reports.clear(),
         Answer::CommitHeight(height) => *height = 0,
         Answer::CommitStatement(statement) => statement.bound.height = 0,
-        Answer::FreshnessProof(proof) => proof.statements.truncate(1),
+        Answer::FreshnessProof(proof) | Answer::FreshHead { round: proof, .. } => {
+            proof.statements.truncate(1)
+        }
         Answer::AccountDenials(denials) => denials.clear(),
         Answer::HeaderConfirmations(confirmations) => confirmations.clear(),
         Answer::EpochConfirmations(confirmations) => confirmations.clear(),

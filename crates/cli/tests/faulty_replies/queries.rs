@@ -85,6 +85,7 @@ pub fn classify_kind(kind: &Query, scenario: &Scenario) -> Handling {
         Query::BoundaryLink { .. } => vec![Query::BoundaryLink { height: FIRST_PAYMENT_HEIGHT }],
         Query::Renewal { .. } => vec![Query::Renewal { height: FIRST_PAYMENT_HEIGHT }],
         Query::FreshnessProof { .. } => vec![Query::FreshnessProof { nonce: NONCE }],
+        Query::FreshHead { .. } => vec![Query::FreshHead { nonce: NONCE }],
         Query::Status | Query::Reports => return Handling::Unverified,
         Query::StateManifest { .. }
         | Query::StateChunk { .. }
@@ -122,7 +123,9 @@ pub fn change_subject(query: &Query) -> Query {
         | Query::RenewalSignature { height, .. }
         | Query::HeaderPath { height, .. } => *height = 1 + u64::from(*height == 1),
         Query::EpochProofs { from_epoch } => *from_epoch += 1,
-        Query::EpochConfirmations { nonce } | Query::FreshnessProof { nonce } => *nonce = [8; 16],
+        Query::EpochConfirmations { nonce }
+        | Query::FreshnessProof { nonce }
+        | Query::FreshHead { nonce } => *nonce = [8; 16],
         Query::CommitStatement { challenge } => *challenge = Hash::ZERO,
         Query::Status
         | Query::Reports
@@ -176,6 +179,10 @@ pub fn describe_reply(
             committee.is_quorum(sum_stake(valid.map(|it| it.verifier).collect())).to_string()
         }
         (_, Answer::FreshnessProof(proof)) => format!("{:?}", proof.verify(committee, &NONCE)),
+        (_, Answer::FreshHead { round, head }) => {
+            let is_reached = round.verify(committee, &NONCE).map(|bound| bound.is_reached_by(&head.header));
+            format!("{is_reached:?} {:?}", epochs.verify_finality(&head))
+        }
         (_, Answer::Renewal(renewed)) => {
             format!("{:?} {:?}", renewed.renewal.verify_header(&epochs, &renewed.header), renewed.header)
         }

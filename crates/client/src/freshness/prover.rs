@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use attestlog_types::freshness_proof::{CommitStatement, FreshnessProof, MAX_NONCES};
 use attestlog_types::wire::MAX_WAIT_MS;
-use attestlog_types::{Committee, Hash, NodeIndex};
+use attestlog_types::{Committee, Hash, IncarnationId, NodeIndex};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep};
@@ -120,14 +120,15 @@ impl<T: StatementTransport> FreshnessProver<T> {
 struct StatementRecorder<T> {
     prover: Arc<FreshnessProver<T>>,
     challenge: Hash,
-    /// The lowest statement, by epoch and verifier.
-    statements: Mutex<BTreeMap<(u64, NodeIndex), CommitStatement>>,
+    /// The lowest statement, by incarnation, epoch and verifier.
+    statements: Mutex<BTreeMap<(IncarnationId, u64, NodeIndex), CommitStatement>>,
 }
 
 impl<T> StatementRecorder<T> {
     /// No height in it is above that of a confirmed round, so none is falsely high.
     fn select_lowest_quorum(&self, committee: &Committee) -> Option<Vec<CommitStatement>> {
-        let verifiers = (committee.epoch, 0)..=(committee.epoch, NodeIndex::MAX);
+        let (incarnation, epoch) = (committee.get_incarnation(), committee.epoch);
+        let verifiers = (incarnation, epoch, 0)..=(incarnation, epoch, NodeIndex::MAX);
         let mut statements = Vec::from_iter(self.statements.lock().range(verifiers).map(|(_, it)| *it));
         statements.sort_by_key(|statement| statement.bound.height);
         let mut stake = 0;
@@ -162,7 +163,8 @@ impl<T: StatementTransport> RoundTransport for StatementRecorder<T> {
             }
         }
         let mut statements = self.statements.lock();
-        let lowest = statements.entry((committee.epoch, verifier)).or_insert(statement);
+        let lowest =
+            statements.entry((committee.get_incarnation(), committee.epoch, verifier)).or_insert(statement);
         if statement.bound.height < lowest.bound.height {
             *lowest = statement;
         }

@@ -1,19 +1,17 @@
 //! Derives the outcomes of one call from the evidence of any number of replies.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use attestlog_types::{AbsenceStatement, Operation, ResultCode, TransferId};
+use attestlog_types::{AbsenceStatement, Committee, NodeIndex, Operation, ResultCode, TransferId};
 use bytes::Bytes;
 
-use super::error::ServerError;
-use super::evidence::{Evidence, ProvenOutcome};
 use super::lookup::LookupItem;
-use super::server::Server;
-use super::verifier::is_blocking_set;
-use super::{ProofVerifier, Shared};
+use super::{HttpReader, Shared};
 use crate::submitter::{is_attempt_expired, reconcile_group, reconcile_ids};
-use crate::{Outcome, PendingCause, Receipt, UnknownReason, get_unix_time_us};
+use crate::verifier::{Evidence, IdClaim, Survey};
+use crate::{LookupResult, Outcome, PendingCause, ReadError, Receipt, UnknownReason, get_unix_time_us};
 
 /// An outcome with the proofs that a third party can check.
 #[derive(Clone, Debug)]
@@ -41,48 +39,9 @@ struct Member {
     item: LookupItem,
     /// As the caller has set it, whereas a lookup's `item` adopts the link of a keyed call.
     is_linked: bool,
-    proven: Option<ProvenOutcome>,
-    /// Each with its epoch.
-    statements: Vec<(u64, Arc<AbsenceStatement>)>,
-    /// The URLs of the servers that claim that the id's part of the log is pruned.
-    pruned_urls: Vec<String>,
     is_pruned: bool,
     /// A gateway claims that the id's group conflicts with an entry that the token may not see.
     has_conflict_claim: bool,
-}
-
-impl Member {
-    fn add_evidence(&mut self, server: &Server, evidence: &Evidence) {
-        let id = self.item.get_id();
-        if let Some(proven) = evidence.outcomes.get(&id)
-            && (self.proven.is_none() || proven.receipt.get_linked_predecessor().is_some())
-        {
-            self.proven = Some(proven.clone());
-            return;
-        }
-        for statement in evidence.statements.get(&id).into_iter().flatten() {
-            self.statements.retain(|(_, known)| known.verifier != statement.verifier);
-            self.statements.push((evidence.epoch, statement.clone()));
-        }
-        if evidence.pruned_ids.contains(&id) && !self.pruned_urls.contains(&server.url) {
-            self.pruned_urls.push(server.url.clone());
-        }
-    }
-
-    fn get_outcome(&mut self, verifier: &ProofVerifier) -> Outcome {
-        let id = self.item.get_id();
-        if let Some(ProvenOutcome { receipt, .. }) = &self.proven {
-            let expected = self.item.get_operation().unwrap_or(&receipt.get_entry().operation);
-            return Outcome::from_receipt(expected, receipt.clone());
-        }
-        let committee = verifier.get_committee();
-        self.statements.retain(|(epoch, _)| *epoch == committee.epoch);
-        if is_blocking_set(&committee, self.statements.iter().map(|(_, statement)| statement.verifier)) {
-            let reason = UnknownReason::for_absent_id(verifier.get_genesis(), &id);
-            return reason.map_or(Outcome::Expired, Outcome::Unknown);
-        }
-        if self.is_pruned { Outcome::Unknown(UnknownReason::HistoryPruned) } else { PENDING }
-    }
 }
 
 const PENDING: Outcome = Outcome::Pending(PendingCause::NoReceipt);
@@ -94,6 +53,8 @@ fn is_open(outcome: &Outcome) -> bool {
 pub(super) struct Collector<'a> {
     shared: &'a Shared,
     members: Vec<Member>,
+    survey: Survey,
+    confirmed: Option<Arc<Committee>>,
     /// By member, after the rules for groups.
     outcomes: Vec<Outcome>,
     /// The linked groups that have a pending member.
@@ -113,14 +74,21 @@ impl<'a> Collector<'a> {
         let create_member = |&item| Member {
             item,
             is_linked: LookupItem::is_linked(&item),
-            proven: None,
-            statements: Vec::new(),
-            pruned_urls: Vec::new(),
             is_pruned: false,
             has_conflict_claim: false,
         };
         let (members, outcomes) = (items.iter().map(create_member).collect(), vec![PENDING; items.len()]);
-        Self { shared, members, outcomes, open_groups: groups, is_submission, detail: None }
+        let survey = Survey::default();
+        Self {
+            shared,
+            members,
+            survey,
+            confirmed: None,
+            outcomes,
+            open_groups: groups,
+            is_submission,
+            detail: None,
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -132,21 +100,24 @@ impl<'a> Collector<'a> {
         self.open_groups.iter().flat_map(|group| &self.members[group.clone()]).map(|member| &member.item)
     }
 
-    pub fn add_evidence(&mut self, server: &Server, evidence: &Evidence) {
-        self.update_members(|member| member.add_evidence(server, evidence));
+    /// Each of `replies` has the index of its server among the readers. `confirmed` is the committee whose statements count.
+    pub fn add_replies(
+        &mut self,
+        replies: impl IntoIterator<Item = (NodeIndex, Arc<Evidence>)>,
+        confirmed: Option<Arc<Committee>>,
+    ) {
+        self.survey.replies.extend(replies);
+        self.confirmed = confirmed.or(self.confirmed.take());
+        self.update_members(|_, _| {});
     }
 
     /// A keyed call adds its key and its links to the caller's operations, so a lookup of those need not have them.
-    /// Call this before [`Self::add_evidence`].
-    pub async fn adopt_logged_keys(
-        &mut self,
-        server: &Server,
-        evidence: &Evidence,
-    ) -> Result<(), ServerError> {
+    /// Call this before [`Self::add_replies`].
+    pub async fn adopt_logged_keys(&mut self, reader: &HttpReader, survey: &Survey) -> Result<(), ReadError> {
         let mut pairs = Vec::new();
-        for member in self.members.iter_mut().filter(|member| member.proven.is_none()) {
+        for member in &mut self.members {
             if let LookupItem::Operation(operation) = &mut member.item
-                && let Some(proven) = evidence.outcomes.get(&operation.id)
+                && let Some(proven) = survey.find_outcome(&operation.id)
             {
                 pairs.push((operation, &proven.receipt));
             }
@@ -154,7 +125,7 @@ impl<'a> Collector<'a> {
         let lacking_links =
             pairs.iter().filter(|(it, logged)| !it.linked && logged.get_entry().operation.linked);
         let receipts = Vec::from_iter(lacking_links.map(|(_, logged)| Receipt::clone(logged)));
-        let keyed_positions = server.find_keyed_positions(receipts).await?;
+        let keyed_positions = reader.find_keyed_positions(receipts).await?;
         for (operation, logged) in pairs {
             operation.idempotency_key =
                 operation.idempotency_key.or(logged.get_entry().operation.idempotency_key);
@@ -165,9 +136,10 @@ impl<'a> Collector<'a> {
 
     /// `evidence` is a gateway's reply to a submission. It withholds no entry from a client that has a signer.
     pub fn add_conflict_claims(&mut self, evidence: &Evidence) {
-        if self.shared.trust.signer.is_none() && !evidence.unavailable_ids.is_empty() {
+        if self.shared.settings.signer.is_none() {
             for member in &mut self.members {
-                member.has_conflict_claim |= evidence.unavailable_ids.contains(&member.item.get_id());
+                member.has_conflict_claim |=
+                    evidence.get_claim(&member.item.get_id()) == IdClaim::Unavailable;
             }
         }
     }
@@ -180,30 +152,44 @@ impl<'a> Collector<'a> {
     /// No proof can show `HistoryPruned`, so call this only after asking every server. At least half must
     /// claim it, among them a gateway, which speaks for all nodes. A client without gateways needs every node.
     pub fn accept_pruned_claims(&mut self) {
-        let Shared { gateways, nodes, readers, trust, clock, .. } = self.shared;
-        // The gateways that make the claim also set `clock`.
-        let now_us = clock.get_time_us().min(get_unix_time_us());
-        self.update_members(|member| {
-            let has_claimed = |server: &Arc<Server>| member.pruned_urls.contains(&server.url);
-            let window_us = trust.verifier.get_genesis().get_id_window_us(&member.item.get_id());
-            let covers_all_nodes = match gateways.servers.is_empty() {
-                true => nodes.servers.iter().all(has_claimed),
-                false => gateways.servers.iter().any(has_claimed),
-            };
-            member.is_pruned = 2 * member.pruned_urls.len() >= readers.servers.len()
-                && covers_all_nodes
-                && *window_us.end() < now_us;
+        let Shared { gateways, reader, .. } = self.shared;
+        let server_count = reader.get_transport().pool.servers.len();
+        // The gateways that make the claim also set the clock.
+        let now_us = reader.get_time_us().min(get_unix_time_us());
+        self.update_members(|member, survey| {
+            let id = member.item.get_id();
+            let peers = BTreeSet::from_iter(survey.iter_claimants(&id, IdClaim::Pruned));
+            let window_us = reader.get_genesis().get_id_window_us(&id);
+            // The readers begin with the gateways.
+            let covers_all_nodes = peers.len() == server_count
+                || peers.first().is_some_and(|peer| usize::from(*peer) < gateways.servers.len());
+            member.is_pruned =
+                2 * peers.len() >= server_count && covers_all_nodes && *window_us.end() < now_us;
         });
     }
 
-    fn update_members(&mut self, mut update: impl FnMut(&mut Member)) {
-        let genesis = self.shared.trust.verifier.get_genesis();
-        let first_time_ms = *genesis.get_admitted_id_times(self.shared.clock.get_time_us()).start();
+    fn update_members(&mut self, mut update: impl FnMut(&mut Member, &Survey)) {
+        let genesis = self.shared.settings.verifier.get_genesis();
+        let first_time_ms =
+            *genesis.get_admitted_id_times(self.shared.reader.get_clock().get_time_us()).start();
         self.open_groups.retain(|group| {
             let (members, outcomes) = (&mut self.members[group.clone()], &mut self.outcomes[group.clone()]);
             for (member, outcome) in members.iter_mut().zip(&mut *outcomes) {
-                update(member);
-                *outcome = member.get_outcome(&self.shared.trust.verifier);
+                update(member, &self.survey);
+                *outcome = match self.survey.find_proven_result(
+                    genesis,
+                    self.confirmed.as_deref(),
+                    &member.item.get_id(),
+                ) {
+                    Some(LookupResult::Found(receipt)) => {
+                        let expected = *member.item.get_operation().unwrap_or(&receipt.get_entry().operation);
+                        Outcome::from_receipt(&expected, receipt)
+                    }
+                    Some(LookupResult::Expired) => Outcome::Expired,
+                    Some(LookupResult::Unknown(reason)) => Outcome::Unknown(reason),
+                    _ if member.is_pruned => Outcome::Unknown(UnknownReason::HistoryPruned),
+                    _ => PENDING,
+                };
             }
             if self.is_submission || members.len() > 1 {
                 let group =
@@ -223,7 +209,7 @@ impl<'a> Collector<'a> {
     }
 
     pub fn into_reports(self) -> impl Iterator<Item = OutcomeReport> {
-        let Self { members, outcomes, detail, is_submission, .. } = self;
+        let Self { members, survey, confirmed, outcomes, detail, is_submission, .. } = self;
         let (mut is_group_start, mut group_differs) = (true, false);
         members.into_iter().zip(outcomes).map(move |(member, outcome)| {
             let is_linked = member.is_linked;
@@ -240,17 +226,14 @@ impl<'a> Collector<'a> {
                 outcome => outcome,
             };
             let is_pending = matches!(outcome, Outcome::Pending(_));
+            let id = member.item.get_id();
+            let signers = confirmed.as_ref().filter(|_| matches!(outcome, Outcome::Expired));
             OutcomeReport {
-                id: member.item.get_id(),
+                id,
                 portable_receipt: outcome
                     .get_receipt()
-                    .and(member.proven)
-                    .map(|proven| proven.portable_receipt),
-                absence: if matches!(outcome, Outcome::Expired) {
-                    member.statements.into_iter().map(|(_, statement)| statement).collect()
-                } else {
-                    Vec::new()
-                },
+                    .and_then(|_| survey.find_outcome(&id)?.portable_receipt.clone()),
+                absence: signers.map(|committee| survey.list_statements(committee, &id)).unwrap_or_default(),
                 group_differs: group_differs || matches!(outcome, Outcome::GroupConflict(_)),
                 detail: is_pending.then(|| {
                     detail.clone().unwrap_or_else(|| "no request was sent before the timeout".into())

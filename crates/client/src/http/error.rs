@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use attestlog_types::VerifyError;
 use attestlog_types::wire::{MAX_REPLY_BYTES, QueryError};
-use attestlog_types::{DecodeError, VerifyError};
 
-use crate::{NodeError, SubmitError};
+use crate::{NodeError, ReadError, SubmitError};
 
 /// No error is an outcome: none shows that an id did not move money.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,7 +19,7 @@ pub enum ClientError {
     /// A read got no verified reply within the timeout.
     #[error("{0}")]
     Unavailable(String),
-    /// A certified block contradicts what a follower has delivered.
+    /// The log no longer holds a block that this client has verified, or that a follower has delivered.
     #[error("{0}")]
     LogDiverged(String),
     /// An offline proof is invalid, or the chain does not descend from a given header.
@@ -28,6 +28,12 @@ pub enum ClientError {
     /// An offline proof is well formed, but keys that have since retired could have forged it.
     #[error("{0}")]
     Unconfirmed(String),
+}
+
+impl ClientError {
+    pub(super) fn from_log_change(error: &ReadError) -> Self {
+        Self::LogDiverged(format!("{error}; reconcile this client's receipts, and create a new client"))
+    }
 }
 
 impl From<SubmitError> for ClientError {
@@ -54,23 +60,17 @@ pub(super) enum ServerError {
     Refused { status: u16, detail: String },
     #[error("{message}")]
     Unavailable { message: String, retry_after: Duration },
+    #[error("{message}")]
+    Overloaded { message: String, retry_after: Duration },
     /// The gateway's key lacks a permission that one of the operations needs. An operator can repair that.
     #[error("HTTP 503: {0}")]
     MissingPermission(String),
-    /// The server says that retention has removed the data.
-    #[error("{0}")]
-    Pruned(String),
     /// The server is faulty.
     #[error("invalid reply: {0}")]
     InvalidReply(String),
     /// The reply was valid, but did not decide one call.
     #[error("nothing was proven: {0}")]
     Inconclusive(String),
-    /// The server has a certificate that contradicts the epoch change at `height`.
-    #[error(
-        "its log has replaced the epoch change at height {height}, as after a restore; reconcile this client's receipts, and create a new client"
-    )]
-    ReplacedEpoch { height: u64 },
     #[error("the reply exceeds {MAX_REPLY_BYTES} bytes")]
     ReplyTooLarge,
     #[error("the request timed out")]
@@ -82,57 +82,27 @@ impl ServerError {
         Self::Unavailable { message: message.into(), retry_after: Duration::ZERO }
     }
 
-    pub fn new_mismatch() -> Self {
-        Self::InvalidReply("the answer does not match the query".into())
-    }
-
     pub fn to_refusal(&self) -> Option<ClientError> {
         let Self::Refused { status, .. } = *self else { return None };
         Some(ClientError::Refused { status, message: self.to_string() })
     }
 }
 
-impl From<QueryError> for ServerError {
-    fn from(error: QueryError) -> Self {
-        let message = quote_text(&error.to_string());
-        if matches!(error, QueryError::Pruned(_) | QueryError::PossiblyPruned(_)) {
-            Self::Pruned(message)
-        } else {
-            Self::new_unavailable(message)
-        }
-    }
-}
-
 impl From<NodeError> for ServerError {
     fn from(error: NodeError) -> Self {
+        use QueryError::{Invalid, NotFound, PossiblyPruned, Pruned};
+        let message = quote_text(&error.to_string());
         match error {
             NodeError::InvalidReply(message) => Self::InvalidReply(message),
-            other => Self::new_unavailable(other.to_string()),
+            NodeError::Query(Pruned(_) | PossiblyPruned(_) | NotFound(_) | Invalid(_)) => {
+                Self::Inconclusive(message)
+            }
+            _ => Self::new_unavailable(message),
         }
-    }
-}
-
-impl From<VerifyError> for ServerError {
-    fn from(error: VerifyError) -> Self {
-        Self::InvalidReply(error.to_string())
-    }
-}
-
-impl From<DecodeError> for ServerError {
-    fn from(error: DecodeError) -> Self {
-        Self::InvalidReply(error.to_string())
     }
 }
 
 /// Returns a server's text for a message or a log: at most 500 characters, on one line.
 pub(super) fn quote_text(text: &str) -> String {
     text.chars().take(500).map(|character| if character.is_control() { ' ' } else { character }).collect()
-}
-
-pub(super) fn check_min_height(height: u64, min_height: u64) -> Result<(), ServerError> {
-    if height >= min_height {
-        return Ok(());
-    }
-    let message = format!("the proof is for height {height}, below the verified height {min_height}");
-    Err(ServerError::InvalidReply(message))
 }

@@ -1,18 +1,17 @@
 //! Follows the log, and stops if it no longer extends what was delivered.
 
-use std::collections::HashSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::wire::{BlockSelector, LoggedEntry};
-use attestlog_types::{Block, Hash, Header};
+use attestlog_types::{Block, Hash, Header, IncarnationId, VerifyError};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep;
 
-use super::blocks::RUN_BYTES;
-use super::error::ServerError;
-use super::server::Server;
-use super::{Client, ClientError};
+use super::reads::RUN_BYTES;
+use super::{Client, ClientError, HttpReader};
+use crate::reader::StreamPosition;
+use crate::{BlockBatch, ReadError};
 
 /// The shortest duration of a poll without blocks.
 const MIN_POLL_DURATION: Duration = Duration::from_millis(50);
@@ -24,19 +23,22 @@ pub struct Cursor {
     pub height: u64,
     pub timestamp_us: u64,
     pub block_hash: Hash,
+    /// One whose log holds the block. Once the block is pruned, it shows whether a recovery has kept it.
+    pub incarnation: IncarnationId,
 }
 
 impl Cursor {
-    fn from_header(header: &Header) -> Self {
-        let Header { height, timestamp_us, .. } = *header;
-        Self { position: header.get_end_position(), height, timestamp_us, block_hash: header.compute_hash() }
+    fn from_header(header: &Header, incarnation: IncarnationId) -> Self {
+        let (Header { height, timestamp_us, .. }, position) = (*header, header.get_end_position());
+        Self { position, height, timestamp_us, block_hash: header.compute_hash(), incarnation }
     }
 }
 
-/// The text of the Python and Java clients.
+/// The text of the Python and Java clients. It omits the initial incarnation.
 impl std::fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}:{}:{}:{}", self.position, self.height, self.timestamp_us, self.block_hash)
+        write!(formatter, "{}:{}:{}:{}", self.position, self.height, self.timestamp_us, self.block_hash)?;
+        if self.incarnation.is_initial() { Ok(()) } else { write!(formatter, ":{}", self.incarnation) }
     }
 }
 
@@ -45,19 +47,19 @@ impl std::str::FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, ClientError> {
         let parse_fields = || {
-            let [position, height, timestamp_us, hash] =
-                Vec::from_iter(text.trim().split(':')).try_into().ok()?;
-            let [position, height, timestamp_us] =
-                [position, height, timestamp_us].map(|field| field.parse().ok());
+            let mut fields = text.trim().splitn(5, ':');
             Some(Self {
-                position: position?,
-                height: height?,
-                timestamp_us: timestamp_us?,
-                block_hash: hash.parse().ok()?,
+                position: fields.next()?.parse().ok()?,
+                height: fields.next()?.parse().ok()?,
+                timestamp_us: fields.next()?.parse().ok()?,
+                block_hash: fields.next()?.parse().ok()?,
+                incarnation: fields.next().map(str::parse).transpose().ok()?.unwrap_or_default(),
             })
         };
         parse_fields().ok_or_else(|| {
-            ClientError::Invalid(format!("cursor must be POSITION:HEIGHT:TIMESTAMP:HASH, got {text:?}"))
+            ClientError::Invalid(format!(
+                "cursor must be POSITION:HEIGHT:TIMESTAMP:HASH[:INCARNATION], got {text:?}"
+            ))
         })
     }
 }
@@ -66,8 +68,8 @@ impl std::str::FromStr for Cursor {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct FollowerState {
     pub cursor: Cursor,
-    /// The end of the verified hash chain that starts at the cursor's block. It has no undelivered entry.
-    tip: Option<Header>,
+    /// Follows the verified hash chain that starts at the cursor's block, which has no undelivered entry.
+    tip: Option<StreamPosition>,
 }
 
 impl From<Cursor> for FollowerState {
@@ -82,6 +84,8 @@ pub struct EntryBatch {
     /// Those that have one of the entries.
     pub blocks: Vec<Arc<Block>>,
     pub first_position: u64,
+    /// For the cursors of the entries.
+    pub incarnation: IncarnationId,
 }
 
 impl EntryBatch {
@@ -91,194 +95,125 @@ impl EntryBatch {
     }
 }
 
-enum Poll {
-    Blocks(Vec<Arc<Block>>),
-    /// The server has no further block. This is its head after a freshness round.
-    Head(Header),
-    /// The log ends at `head`, at or before the first position to deliver.
-    Start {
-        head: Header,
-        /// Has the same position, and the block of the entry before it if that could be read.
-        cursor: Cursor,
-    },
-    /// They begin with the block of the cursor's position. The blocks that link it to the cursor are pruned.
-    Unlinked(Vec<Arc<Block>>),
-    /// This later block has the position of the last delivered entry.
-    Replaced(Header),
-}
+/// The inner error is the cursor's, which no other attempt changes.
+type PollResult = Result<Result<(FollowerState, EntryBatch), ClientError>, ReadError>;
 
 impl Client {
     /// Returns the entries after `state` and advances it, or waits about 2 s and returns none. After an error
     /// `state` is still valid, but [`ClientError::LogDiverged`] repeats.
     pub async fn poll_log(&self, state: &mut FollowerState) -> Result<EntryBatch, ClientError> {
-        let (start_time, current) = (Instant::now(), *state);
-        let (readers, pruned_urls) = (&self.shared.readers, &Mutex::new(HashSet::new()));
-        let poll = |server, duration| async move {
-            let server: &Server = Arc::as_ref(server);
-            // A repeated claim follows a round in which no other server had the block.
-            let is_pruned_everywhere = || {
-                let mut urls = pruned_urls.lock().expect("no holder panics");
-                !urls.insert(server.url.clone()) && 2 * urls.len() >= readers.servers.len()
-            };
-            match current.poll_server(server, self.is_fresh(), duration).await {
-                Err(ServerError::Pruned(_)) if is_pruned_everywhere() => {
-                    current.skip_pruned_blocks(server, duration).await
-                }
-                result => result,
-            }
-        };
-        match readers.run_read(self.create_deadline(), poll).await? {
-            Poll::Blocks(blocks) => return state.add_blocks(blocks),
-            Poll::Replaced(Header { height, .. }) => {
-                return Err(state
-                    .create_divergence_error(&format!("that position is in the block at height {height}")));
-            }
-            Poll::Unlinked(blocks) => {
-                let Header { height, first_position, parent_hash, .. } = *blocks[0].get_header();
-                let has_other_parent =
-                    height - 1 == state.cursor.height && parent_hash != state.cursor.block_hash;
-                if state.cursor.height > 0
-                    && (height <= state.cursor.height
-                        || first_position != state.cursor.position
-                        || has_other_parent)
+        let (current, min_duration) = (*state, sleep(MIN_POLL_DURATION));
+        let (next, batch) =
+            self.run_read(self.create_block_reader(), |reader| self.poll_once(reader, current)).await??;
+        if next.tip.map(|tip| tip.next_height) == current.tip.map(|tip| tip.next_height) {
+            min_duration.await;
+        }
+        *state = next;
+        Ok(batch)
+    }
+
+    async fn poll_once(&self, reader: HttpReader, mut state: FollowerState) -> PollResult {
+        if state.tip.is_none() && state.cursor.height == 0 {
+            match state.find_position(&reader).await? {
+                Ok((found, _))
+                    if found.tip.is_some_and(|tip| tip.next_height <= reader.get_floor_height()) =>
                 {
-                    return Err(state.create_divergence_error(&format!(
-                        "the next position is in the block at height {height}"
-                    )));
+                    state = found
                 }
-                return Ok(state.deliver_blocks(blocks));
-            }
-            Poll::Start { head, .. }
-                if state.cursor.height > 0 && head.get_end_position() < state.cursor.position =>
-            {
-                return Err(
-                    state.create_divergence_error(&format!("it ends before that at height {}", head.height))
-                );
-            }
-            Poll::Start { head, cursor } => *state = FollowerState { cursor, tip: Some(head) },
-            Poll::Head(head) => {
-                // Timestamps rise with height, so a lagging server has older ones, and a restored log has newer ones.
-                if head.height < state.cursor.height && head.timestamp_us >= state.cursor.timestamp_us {
-                    let evidence = format!("its block at height {} is newer than that block", head.height);
-                    return Err(state.create_divergence_error(&evidence));
-                }
-                // A restore may have removed only empty blocks, which the log would take long to replace.
-                state.tip.take_if(|tip| head.height <= tip.height && head.timestamp_us > tip.timestamp_us);
-                sleep_until(start_time + MIN_POLL_DURATION).await;
+                result => return Ok(result),
             }
         }
-        Ok(EntryBatch::default())
+        let FollowerState { cursor, tip } = state;
+        let position = tip.unwrap_or(StreamPosition { next_height: cursor.height, parent_hash: None });
+        let state = match self.read_run(&reader, position, RUN_BYTES).await {
+            Ok(Some(batch)) => return Ok(state.deliver_batch(batch)),
+            Ok(None) if tip.is_some() => state,
+            // The log ends below the cursor's block, or the blocks after it are pruned.
+            Ok(None) | Err(ReadError::Pruned { .. }) => return state.find_position(&reader).await,
+            // The lost blocks may all be empty, so the check starts again at the cursor's block.
+            Err(ReadError::LogChanged(_)) if tip.is_some() => cursor.into(),
+            // A round shows whether a recovery has shortened the log.
+            Err(error) => return reader.ensure_fresh().await.and(Err(error)),
+        };
+        Ok(Ok((state, EntryBatch::default())))
     }
 }
 
 impl FollowerState {
-    async fn poll_server(
-        self,
-        server: &Server,
-        is_fresh: bool,
-        duration: Duration,
-    ) -> Result<Poll, ServerError> {
-        let position = self.cursor.position;
-        let from_height = match (self.tip, self.cursor.height) {
-            (Some(tip), _) => tip.height.saturating_add(1),
-            (None, 0) => {
-                let head = server.fetch_header(0, false, BlockSelector::Latest).await?;
-                if head.get_end_position() <= position {
-                    // Without it, a restore could put new entries before the position unnoticed. It may be pruned.
-                    let mut cursor = self.cursor;
-                    if position > 0
-                        && head.get_end_position() == position
-                        && let Ok(header) =
-                            server.fetch_header(0, false, BlockSelector::Position(position - 1)).await
-                        && header.get_end_position() == position
-                    {
-                        cursor = Cursor::from_header(&header);
-                    }
-                    return Ok(Poll::Start { head, cursor });
+    /// Sets `tip` by the cursor's position, where no hash chain leads there.
+    async fn find_position(mut self, reader: &HttpReader) -> PollResult {
+        let (Cursor { position, height, block_hash, incarnation, .. }, old_tip) = (self.cursor, self.tip);
+        let head = reader.read_finality(BlockSelector::Latest).await?.header;
+        let (epochs, is_fresh) = (reader.get_epochs(), reader.is_fresh());
+        if height > 0 {
+            match epochs.get_lineage().check_survival(incarnation, height, &block_hash) {
+                Err(error) if is_fresh || matches!(error, VerifyError::ReplacedBlock { .. }) => {
+                    return Ok(Err(self.create_divergence_error(&error.to_string())));
                 }
-                server.fetch_header(0, false, BlockSelector::Position(position)).await?.height
-            }
-            (None, height) => height,
-        };
-        let blocks = server.fetch_blocks(from_height, RUN_BYTES, duration).await?;
-        if !blocks.is_empty() {
-            return Ok(Poll::Blocks(blocks));
-        }
-        // Only a freshness round proves the end of the log. Without one, a server that is cut off would seem idle for ever.
-        server.lower_priority();
-        let head = server.fetch_header(0, is_fresh, BlockSelector::Latest).await?;
-        if head.height < from_height {
-            return Ok(Poll::Head(head));
-        }
-        let blocks = server.fetch_blocks(from_height, RUN_BYTES, duration).await?;
-        if blocks.is_empty() {
-            return Err(create_withholding_error(from_height));
-        }
-        Ok(Poll::Blocks(blocks))
-    }
-
-    /// Continues by position, if all that is pruned has been delivered.
-    async fn skip_pruned_blocks(self, server: &Server, duration: Duration) -> Result<Poll, ServerError> {
-        let Cursor { position, timestamp_us, .. } = self.cursor;
-        let head = server.fetch_header(0, false, BlockSelector::Latest).await?;
-        if head.timestamp_us <= timestamp_us {
-            return Err(ServerError::Inconclusive(format!(
-                "the head at height {} is not after the cursor",
-                head.height
-            )));
-        }
-        if self.cursor.height > 0 && (1..=head.get_end_position()).contains(&position) {
-            match server.fetch_header(0, false, BlockSelector::Position(position - 1)).await {
-                Ok(header) if header.timestamp_us > timestamp_us => return Ok(Poll::Replaced(header)),
-                Ok(_) | Err(ServerError::Pruned(_)) => {}
-                Err(error) => return Err(error),
+                _ if head.height < height && !is_fresh => return Ok(Ok((self, EntryBatch::default()))),
+                _ if head.get_end_position() < position => {
+                    return Ok(Err(self.create_divergence_error(&format!(
+                        "it ends before that at height {}",
+                        head.height
+                    ))));
+                }
+                _ => {}
             }
         }
         if head.get_end_position() <= position {
-            return Ok(Poll::Start { head, cursor: self.cursor });
-        }
-        let height = server.fetch_header(0, false, BlockSelector::Position(position)).await?.height;
-        match server.fetch_blocks(height, RUN_BYTES, duration).await? {
-            blocks if blocks.is_empty() => Err(create_withholding_error(height)),
-            blocks if height == self.cursor.height => Ok(Poll::Blocks(blocks)),
-            blocks => Ok(Poll::Unlinked(blocks)),
-        }
-    }
-
-    fn add_blocks(&mut self, blocks: Vec<Arc<Block>>) -> Result<EntryBatch, ClientError> {
-        let (Cursor { position, height, block_hash, .. }, first) = (self.cursor, &blocks[0]);
-        match self.tip {
-            // The lost blocks may all be empty, so the check starts again at the cursor's block.
-            Some(tip) if first.get_header().parent_hash != tip.compute_hash() => {
-                self.tip = None;
-                return Ok(EntryBatch::default());
-            }
-            None if height > 0 && first.get_hash() != block_hash => {
-                let evidence = format!("its block at that height has hash {}", first.get_hash());
-                return Err(self.create_divergence_error(&evidence));
-            }
-            None if height > 0
-                && (position <= first.get_header().first_position
-                    || position > first.get_header().get_end_position()) =>
+            self.tip = Some(StreamPosition::from_last_header(&head));
+            // Without that block, a recovery could put new entries before the position unnoticed. It may be pruned.
+            if height == 0
+                && (1..=head.get_end_position()).contains(&position)
+                && let Ok(proof) = reader.read_finality(BlockSelector::Position(position - 1)).await
             {
-                let message = format!("cursor position {position} is outside its block at height {height}");
-                return Err(ClientError::Invalid(message));
+                self.cursor = Cursor::from_header(&proof.header, epochs.get_incarnation());
             }
-            _ => {}
+            return Ok(Ok((self, EntryBatch::default())));
         }
-        Ok(self.deliver_blocks(blocks))
+        let next = reader.read_finality(BlockSelector::Position(position)).await?.header;
+        let is_continuation = match next.height.checked_sub(height) {
+            Some(0) => next.compute_hash() == block_hash,
+            Some(distance) => {
+                next.first_position == position && (distance > 1 || next.parent_hash == block_hash)
+            }
+            None => false,
+        };
+        if height > 0 && !is_continuation {
+            let evidence = format!("the next position is in the block at height {}", next.height);
+            return Ok(Err(self.create_divergence_error(&evidence)));
+        } else if old_tip.is_some_and(|tip| tip.next_height == next.height) {
+            return Err(ReadError::NotFound(format!("the block at height {} is pruned", next.height)));
+        }
+        self.tip = Some(StreamPosition { next_height: next.height, parent_hash: Some(next.parent_hash) });
+        Ok(Ok((self, EntryBatch::default())))
     }
 
-    fn deliver_blocks(&mut self, mut blocks: Vec<Arc<Block>>) -> EntryBatch {
-        let position = self.cursor.position;
-        self.tip = blocks.last().map(|block| *block.get_header());
-        // A block that ends at `position` becomes the cursor's too, so that a restore of it is noticed.
+    fn deliver_batch(mut self, batch: BlockBatch) -> Result<(Self, EntryBatch), ClientError> {
+        let (Cursor { position, height, block_hash, .. }, mut blocks) = (self.cursor, batch.blocks);
+        let first = blocks[0].get_header();
+        if self.tip.is_none() && blocks[0].get_hash() != block_hash {
+            return Err(self.create_divergence_error(&format!(
+                "its block at that height has hash {}",
+                blocks[0].get_hash()
+            )));
+        } else if self.tip.is_none()
+            && !(first.first_position + 1..=first.get_end_position()).contains(&position)
+        {
+            let message = format!("cursor position {position} is outside its block at height {height}");
+            return Err(ClientError::Invalid(message));
+        }
+        self.tip = Some(StreamPosition::from_last_header(&batch.finality.header));
+        let incarnation =
+            batch.finality.certificate.map(|certificate| certificate.incarnation).unwrap_or_default();
+        // A block that ends at `position` becomes the cursor's too, so that its loss is noticed.
         blocks.retain(|block| {
             block.get_header().entry_count > 0 && block.get_header().get_end_position() >= position
         });
-        self.cursor = blocks.last().map_or(self.cursor, |block| Cursor::from_header(block.get_header()));
+        self.cursor =
+            blocks.last().map_or(self.cursor, |block| Cursor::from_header(block.get_header(), incarnation));
         blocks.retain(|block| block.get_header().get_end_position() > position);
-        EntryBatch { blocks, first_position: position }
+        Ok((self, EntryBatch { blocks, first_position: position, incarnation }))
     }
 
     fn create_divergence_error(&self, evidence: &str) -> ClientError {
@@ -289,8 +224,4 @@ impl FollowerState {
             position.saturating_sub(1)
         ))
     }
-}
-
-fn create_withholding_error(height: u64) -> ServerError {
-    ServerError::Inconclusive(format!("the block at the final height {height} was withheld"))
 }

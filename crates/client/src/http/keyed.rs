@@ -6,11 +6,11 @@ use attestlog_types::{KeyHash, Operation};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::collector::Collector;
-use super::evidence::ProvenOutcome;
 use super::submit::{MIN_RETRY_DELAY, Submission};
 use super::{Client, ClientError, LookupItem, OutcomeReport};
 use crate::submitter::keyed::UNDELAYED_STEP_COUNT;
 use crate::submitter::keyed::request::{KeyedRequest, Step, find_first_position};
+use crate::verifier::{IdClaim, ProvenOutcome};
 use crate::{Outcome, PendingCause, UnknownReason};
 
 impl Client {
@@ -21,7 +21,7 @@ impl Client {
         key: &str,
         operations: &[Operation],
     ) -> Result<Vec<OutcomeReport>, ClientError> {
-        let key_hash = KeyHash::for_submission(&self.shared.trust.key_namespace, key)
+        let key_hash = KeyHash::for_submission(&self.shared.settings.key_namespace, key)
             .map_err(|error| ClientError::Invalid(error.0))?;
         let mut group = Vec::from_iter(operations.iter().map(|member| Operation { linked: true, ..*member }));
         let Some(last) = group.last_mut() else {
@@ -37,7 +37,7 @@ impl Client {
             self.get_verifier().get_genesis(),
             &group,
             None,
-            self.shared.clock.get_time_us(),
+            self.shared.reader.get_clock().get_time_us(),
         );
         let (mut attempt_reports, mut last_group, mut detail) =
             (Vec::<OutcomeReport>::new(), Vec::new(), None);
@@ -57,7 +57,7 @@ impl Client {
                         }
                         // A gateway reports a pruned first attempt under the group's last id.
                         let is_pruned =
-                            last_group.last().is_some_and(|it| evidence.pruned_ids.contains(&it.id));
+                            last_group.last().is_some_and(|it| evidence.get_claim(&it.id) == IdClaim::Pruned);
                         pruned_urls.extend(is_pruned.then_some(&gateway.url));
                         gateway.lower_priority();
                     }
@@ -85,11 +85,12 @@ impl Client {
             let mut collector =
                 Collector::new(&self.shared, &items, Vec::from_iter(Some(0..items.len())), true);
             // Gateways once took a signer's keys of any namespace, so a key that they refuse may have paid.
-            submission.stops_at_403 = step_index == 0 && is_attempt && self.shared.trust.signer.is_some();
+            submission.stops_at_403 = step_index == 0 && is_attempt && self.shared.settings.signer.is_some();
             match submission.submit_batch(&mut collector).await {
                 Err(error @ ClientError::Refused { status: 403, .. }) if submission.stops_at_403 => {
                     refused_attempt = Some((error, submission.may_have_submitted, last_group.clone()));
-                    step = Step::LookUpKey(request.create_lookup(self.shared.clock.get_time_us()));
+                    step =
+                        Step::LookUpKey(request.create_lookup(self.shared.reader.get_clock().get_time_us()));
                     continue;
                 }
                 result => {
@@ -107,10 +108,10 @@ impl Client {
                     (None, _) => Step::Answer(Outcome::Pending(PendingCause::LookupInconclusive)),
                 };
             } else if is_attempt {
-                step = request.handle_attempt(&outcomes, self.shared.clock.get_time_us());
+                step = request.handle_attempt(&outcomes, self.shared.reader.get_clock().get_time_us());
                 attempt_reports = reports;
             } else if matches!(step, Step::LookUpKey(_)) {
-                step = request.handle_lookup(&outcomes, self.shared.clock.get_time_us());
+                step = request.handle_lookup(&outcomes, self.shared.reader.get_clock().get_time_us());
             }
         }
         for (report, member) in attempt_reports.iter_mut().zip(&group) {
@@ -145,7 +146,7 @@ fn describe_first_attempt(
         }
         let member = &members[index.min(members.len() - 1)];
         let report = OutcomeReport::new(member.receipt.get_entry().operation.id, outcome);
-        OutcomeReport { portable_receipt: Some(member.portable_receipt.clone()), ..report }
+        OutcomeReport { portable_receipt: member.portable_receipt.clone(), ..report }
     };
     request.handle_first_attempt(&receipts).into_iter().enumerate().map(describe_member).collect()
 }

@@ -2,24 +2,22 @@
 
 use std::collections::{HashMap, HashSet};
 
-use attestlog_types::wire::{Answer, Query};
-use attestlog_types::{Entry, Header, MAX_ENVELOPE_OPERATIONS, Operation};
+use attestlog_types::{MAX_ENVELOPE_OPERATIONS, Operation};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
-use super::error::ServerError;
-use super::server::Server;
-use crate::Receipt;
+use super::HttpReader;
+use crate::{ReadError, Receipt};
 
 const MAX_CONCURRENT_BLOCKS: usize = 64;
 /// Most groups are short. Each further read of a block is this many times as long.
 const FIRST_READ_COUNT: u64 = 32;
 
-impl Server {
+impl HttpReader {
     /// Returns the positions of those `members` whose group has a key.
     pub(super) async fn find_keyed_positions(
         &self,
         mut members: Vec<Receipt>,
-    ) -> Result<HashSet<u64>, ServerError> {
+    ) -> Result<HashSet<u64>, ReadError> {
         members.sort_unstable_by_key(Receipt::get_position);
         let blocks = members.chunk_by(|left, right| left.get_height() == right.get_height());
         let searches = Vec::from_iter(blocks.map(|members| self.search_block(members)));
@@ -28,7 +26,7 @@ impl Server {
     }
 
     /// `members` are of one block, which holds their whole groups, and ascend by position.
-    async fn search_block(&self, members: &[Receipt]) -> Result<Vec<u64>, ServerError> {
+    async fn search_block(&self, members: &[Receipt]) -> Result<Vec<u64>, ReadError> {
         let mut operations = HashMap::<u64, Operation>::new();
         for receipt in
             members.iter().flat_map(|it| it.get_linked_predecessor().into_iter().chain([it.clone()]))
@@ -42,8 +40,11 @@ impl Server {
             while operations[&group_start].idempotency_key.is_none() && group_start > header.first_position {
                 if !operations.contains_key(&(group_start - 1)) {
                     let start = header.first_position.max(group_start.saturating_sub(read_count));
-                    let entries = self.fetch_entries(header, start, group_start).await?;
-                    operations.extend((start..).zip(entries.iter().map(|entry| entry.operation)));
+                    let receipts = self.read_entries(start, (group_start - start) as usize).await?;
+                    let receipts = receipts.filter(|receipts| receipts[0].get_header() == header);
+                    let receipts =
+                        receipts.ok_or_else(|| ReadError::NotFound(format!("position {start} is pruned")))?;
+                    operations.extend((start..).zip(receipts.iter().map(|it| it.get_entry().operation)));
                     read_count = (FIRST_READ_COUNT * read_count).min(MAX_ENVELOPE_OPERATIONS as u64);
                 }
                 if !operations[&(group_start - 1)].linked {
@@ -54,24 +55,5 @@ impl Server {
             keyed_positions.extend(operations[&group_start].idempotency_key.map(|_| position));
         }
         Ok(keyed_positions)
-    }
-
-    /// Returns the entries at the positions `start..end` of the block with the verified `header`.
-    async fn fetch_entries(&self, header: &Header, start: u64, end: u64) -> Result<Vec<Entry>, ServerError> {
-        let query = Query::Entries { position: start, count: (end - start) as u32 };
-        let receipt = match self.send_query(header.height, false, query).await? {
-            Answer::Entries(Some(receipt)) if receipt.finality.header == *header => receipt,
-            Answer::Entries(None) => {
-                return Err(ServerError::Inconclusive(format!("position {start} is pruned")));
-            }
-            _ => return Err(ServerError::new_mismatch()),
-        };
-        if receipt.entries.len() != receipt.indexes.len()
-            || !(0..receipt.indexes.len()).map(|index| receipt.get_position(index)).eq(start..end)
-        {
-            return Err(ServerError::new_mismatch());
-        }
-        receipt.check_inclusion()?;
-        Ok(receipt.entries)
     }
 }

@@ -7,17 +7,21 @@ use std::time::Duration;
 
 use attestlog_types::wire::{Answer, MAX_LOOKUP_IDS, Query, RelayedAnswer};
 use attestlog_types::{Operation, TransferId};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::batcher::{Batcher, SharedRequest, send_shared};
 use super::collector::Collector;
-use super::error::ServerError;
-use super::evidence::Evidence;
-use super::pool::ServerPool;
+use super::error::{ServerError, quote_text};
 use super::server::Server;
-use super::{Client, ClientError, OutcomeReport};
+use super::{Client, ClientError, HttpReader, OutcomeReport};
+use crate::outcome::LookupLimits;
+use crate::peer::{Peer, anchor_proofs, verify_statements};
+use crate::reader::Candidates;
+use crate::verifier::{Evidence, make_mismatch_error};
+use crate::{NodeError, ReadError};
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a lookup waits for a silent server.
+pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The proof of a block can hold hundreds of headers, but the reply for this many ids is far below its limit.
 const MIN_SPLIT_IDS: usize = 64;
 
@@ -44,11 +48,10 @@ impl LookupItem {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+/// No call waits for another's height, unless that is final.
+#[derive(Clone, Copy)]
 pub(super) struct LookupRequest {
-    is_fresh: bool,
-    /// Only requests with 0 are shared, so that no call waits for another's height.
-    min_height: u64,
+    needs_floor_height: bool,
 }
 
 impl SharedRequest for LookupRequest {
@@ -57,101 +60,132 @@ impl SharedRequest for LookupRequest {
     const MAX_ITEMS: usize = MAX_LOOKUP_IDS;
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self> {
-        &server.lookups[usize::from(self.is_fresh)]
+        &server.lookups[usize::from(self.needs_floor_height)]
     }
 
     async fn send_items(self, server: &Server, ids: Vec<TransferId>) -> Result<Evidence, ServerError> {
-        let id_count = ids.len();
-        let answer = match server.send_query(self.min_height, self.is_fresh, Query::Lookup { ids }).await? {
-            Answer::Lookup(answer) => RelayedAnswer { answer, ..RelayedAnswer::default() },
-            Answer::RelayedLookup(answer) => *answer,
-            _ => return Err(ServerError::new_mismatch()),
-        };
-        Evidence::verify_answer(server, answer, id_count).await
+        let min_height = if self.needs_floor_height { server.get_verifier().get_floor_height() } else { 0 };
+        server.look_up_ids(min_height, ids).await
     }
 }
 
-impl LookupRequest {
-    /// Returns the server's explanation of the ids without a proof.
-    async fn fetch_evidence(
-        self,
-        server: &Arc<Server>,
-        collector: &mut Collector<'_>,
-    ) -> Result<Option<String>, ServerError> {
-        let mut detail = None;
-        let ids = Vec::from_iter(collector.iter_open_items().map(LookupItem::get_id));
-        let (mut remaining_ids, mut max_count) = (&ids[..], MAX_LOOKUP_IDS);
-        while !remaining_ids.is_empty() {
-            let ids = remaining_ids[..max_count.min(remaining_ids.len())].to_vec();
-            let id_count = ids.len();
-            let result = match (self.min_height, max_count) {
-                (0, MAX_LOOKUP_IDS) => send_shared(server, self, ids).await,
-                _ => self.send_items(server, ids).await.map(Arc::new),
-            };
-            if matches!(result, Err(ServerError::ReplyTooLarge)) && max_count > MIN_SPLIT_IDS {
-                max_count /= 4;
-                continue;
-            }
-            let evidence = result?;
-            remaining_ids = &remaining_ids[id_count..];
-            if !collector.is_submission {
-                collector.adopt_logged_keys(server, &evidence).await?;
-            }
-            collector.add_evidence(server, &evidence);
-            detail = detail.or(Some(evidence.detail.clone()).filter(|text| !text.is_empty()));
-        }
-        Ok(detail)
+impl Server {
+    async fn look_up_ids(&self, min_height: u64, ids: Vec<TransferId>) -> Result<Evidence, ServerError> {
+        let id_count = ids.len();
+        let answer = match self
+            .send_query(min_height, Query::Lookup { ids })
+            .await?
+            .map_err(NodeError::from)?
+            .answer
+        {
+            Answer::Lookup(answer) => RelayedAnswer { answer, ..RelayedAnswer::default() },
+            Answer::RelayedLookup(answer) => *answer,
+            _ => return Err(make_mismatch_error().into()),
+        };
+        Ok(self.verify_answer(answer, id_count).await?)
     }
 
-    /// Asks each server once, until no id is pending. Returns descriptions of the failed requests.
-    pub async fn ask_servers(
-        self,
-        pool: &ServerPool,
-        collector: &mut Collector<'_>,
-        deadline: Instant,
-    ) -> Vec<String> {
-        let mut failures = Vec::new();
-        for attempt in pool.iter_attempts(deadline, LOOKUP_TIMEOUT, 0) {
-            if collector.is_complete() {
-                break;
-            }
-            match attempt.run_request(self.fetch_evidence(attempt.server, collector)).await {
-                Ok(detail) => {
-                    attempt.server.record_success();
-                    collector.detail = detail
-                        .map(|text| format!("{}: {text}", attempt.server.url))
-                        .or(collector.detail.take());
-                }
-                Err(error) => failures.push(attempt.server.record_failure(&error)),
-            }
+    /// Fails unless every proof in this server's reply about `id_count` ids is valid.
+    pub(super) async fn verify_answer(
+        &self,
+        mut relayed: RelayedAnswer,
+        id_count: usize,
+    ) -> Result<Evidence, NodeError> {
+        Evidence::check_size(&relayed, id_count)?;
+        anchor_proofs(self, relayed.answer.receipts.iter_mut().map(|it| &mut it.finality).collect()).await?;
+        if let Some(statement) = relayed.answer.absence.as_ref().or(relayed.expiry_proof.first()) {
+            verify_statements(self, || statement.verify(&self.get_verifier().get_committee())).await?;
         }
-        failures
+        relayed.detail = quote_text(&relayed.detail);
+        self.get_verifier().verify_evidence(relayed, id_count, true)
+    }
+}
+
+/// Returns the verified replies about `ids`, which concurrent lookups share. It splits a request whose reply is too large.
+pub(super) async fn fetch_evidence(
+    server: &Arc<Server>,
+    min_height: u64,
+    mut ids: &[TransferId],
+) -> Result<Vec<Arc<Evidence>>, ServerError> {
+    let (mut replies, mut max_count) = (Vec::new(), MAX_LOOKUP_IDS);
+    while !ids.is_empty() {
+        let (requested, remaining) = ids.split_at(max_count.min(ids.len()));
+        let result = match max_count == MAX_LOOKUP_IDS
+            && min_height <= server.get_verifier().get_floor_height()
+        {
+            true => {
+                send_shared(server, LookupRequest { needs_floor_height: min_height > 0 }, requested.into())
+                    .await
+            }
+            false => server.look_up_ids(min_height, requested.into()).await.map(Arc::new),
+        };
+        if matches!(result, Err(ServerError::ReplyTooLarge)) && max_count > MIN_SPLIT_IDS {
+            max_count /= 4;
+        } else {
+            replies.push(result?);
+            ids = remaining;
+        }
+    }
+    Ok(replies)
+}
+
+impl Collector<'_> {
+    /// Asks each of `candidates` at most once about the open ids.
+    pub(super) async fn ask_servers(
+        &mut self,
+        reader: &HttpReader,
+        min_height: u64,
+        candidates: Candidates,
+    ) -> Result<(), ReadError> {
+        let ids = Vec::from_iter(self.iter_open_items().map(LookupItem::get_id));
+        let tally =
+            Box::pin(reader.collect_evidence(&ids, min_height, candidates, LookupLimits::default())).await?;
+        if !self.is_submission {
+            Box::pin(self.adopt_logged_keys(reader, &tally.survey)).await?;
+        }
+        for (peer, evidence) in
+            tally.survey.replies.iter().filter(|(_, evidence)| !evidence.detail.is_empty())
+        {
+            let url = &reader.get_transport().pool.servers[usize::from(*peer)].url;
+            self.detail = Some(format!("{url}: {}", evidence.detail));
+        }
+        self.add_replies(tally.survey.replies, tally.is_committee_confirmed.then_some(tally.committee));
+        Ok(())
     }
 }
 
 impl Client {
     /// Submits nothing. Consecutive operations are compared with the log as linked groups. It asks each server once,
-    /// and then for a fresh answer about the ids that are still pending.
+    /// and after a freshness round again about the ids that are still pending.
     pub async fn look_up_outcomes(&self, items: &[LookupItem]) -> Result<Vec<OutcomeReport>, ClientError> {
         check_distinct_ids(items)?;
-        let (readers, deadline) = (&self.shared.readers, self.create_deadline());
+        let (readers, start_time, deadline) = (self.get_readers(), Instant::now(), self.create_deadline());
+        let reader = self.get_reader();
         let mut reports = Vec::with_capacity(items.len());
         for (items, groups) in split_batches(items, MAX_LOOKUP_IDS) {
             let mut collector = Collector::new(&self.shared, items, groups, false);
-            readers.wait_for_server(deadline).await;
-            let request = LookupRequest { is_fresh: false, min_height: self.min_height.unwrap_or(0) };
-            let mut failures = request.ask_servers(readers, &mut collector, deadline).await;
-            if self.is_fresh() && failures.len() < readers.servers.len() {
-                let request = LookupRequest { is_fresh: true, ..request };
-                failures.extend(request.ask_servers(readers, &mut collector, deadline).await);
-            }
+            let look_up = async {
+                readers.wait_for_server().await;
+                reader.ensure_started().await?;
+                let step_reader = reader.with_timeout(LOOKUP_TIMEOUT.min((deadline - Instant::now()) / 2));
+                let result =
+                    collector.ask_servers(&step_reader, self.min_height.unwrap_or(0), Candidates::All).await;
+                if collector.is_complete() || !reader.is_fresh() {
+                    return result;
+                }
+                reader.ensure_fresh().await?;
+                let step_reader = reader.with_timeout(LOOKUP_TIMEOUT.min(deadline - Instant::now()));
+                collector.ask_servers(&step_reader, reader.get_floor_height(), Candidates::All).await
+            };
+            let error =
+                timeout_at(deadline, look_up).await.unwrap_or(Err(ReadError::Timeout(self.timeout))).err();
             collector.accept_pruned_claims();
-            failures.insert(0, "no server returned a proof".into());
-            failures.extend(collector.detail.take());
-            collector.detail = Some(failures.join("; "));
+            let detail = collector.detail.take().map(|detail| format!("; {detail}")).unwrap_or_default();
+            let failures = readers.describe_failures(start_time, error);
+            collector.detail = Some(format!("no server returned a proof{failures}{detail}"));
             reports.extend(collector.into_reports());
         }
-        self.check_outcomes(&mut reports, deadline).await?;
+        reader.check_log_unchanged().map_err(|change| ClientError::from_log_change(&change.into()))?;
         Ok(reports)
     }
 }

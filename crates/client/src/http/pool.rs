@@ -1,21 +1,17 @@
-//! Failover between servers, within one deadline.
+//! The order in which servers are asked, and the attempts of a submission.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::ClientError;
-use super::error::ServerError;
+use super::error::{ServerError, quote_text};
 use super::server::Server;
+use crate::ReadError;
 
-/// A server waits up to 5 s for `min_height`.
-const READ_TIMEOUT: Duration = Duration::from_secs(7);
 /// An attempt gets an equal share of the remaining time with the servers after it, but with no more than this many.
 const MAX_SHARE_COUNT: usize = 4;
-/// The shortest time between the rounds of one read. Not every failure makes its server back off.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct ServerPool {
     pub servers: Vec<Arc<Server>>,
@@ -23,6 +19,7 @@ pub(super) struct ServerPool {
 
 /// A server to ask, and until when.
 pub(super) struct Attempt<'a> {
+    pub index: usize,
     pub server: &'a Arc<Server>,
     pub deadline: Instant,
 }
@@ -48,81 +45,53 @@ impl ServerPool {
         Self { servers }
     }
 
-    /// Yields once each server that is not backing off, the least recently demoted first. An attempt leaves time for
-    /// the later servers, and for `fallback_count` others that the caller asks next.
+    /// Returns the servers' indexes, the least recently demoted first.
+    pub fn order_servers(&self) -> Vec<usize> {
+        let mut indexes = Vec::from_iter(0..self.servers.len());
+        let success_time = self.servers.iter().filter_map(|server| server.get_health().success_time).max();
+        indexes.sort_by_cached_key(|index| self.servers[*index].update_demotion_time(success_time));
+        indexes
+    }
+
+    /// Yields once each server that is not backing off. An attempt leaves time for the later servers, and for
+    /// `fallback_count` others that the caller asks next.
     pub fn iter_attempts(
         &self,
         deadline: Instant,
         max_timeout: Duration,
         fallback_count: usize,
     ) -> impl Iterator<Item = Attempt<'_>> + Send {
-        let mut servers: Vec<_> = self.servers.iter().collect();
-        let success_time = servers.iter().filter_map(|server| server.get_health().success_time).max();
-        servers.sort_by_cached_key(|server| server.update_demotion_time(success_time));
-        let mut remaining = servers.into_iter();
+        let mut remaining = self.order_servers().into_iter().map(|index| (index, &self.servers[index]));
         std::iter::from_fn(move || {
             let now = Some(Instant::now()).filter(|now| *now < deadline)?;
-            let server = remaining.find(|server| server.get_health().retry_time <= Some(now))?;
+            let (index, server) =
+                remaining.find(|(_, server)| server.get_health().retry_time <= Some(now))?;
             let share_count = MAX_SHARE_COUNT.min(1 + remaining.len() + fallback_count) as u32;
-            Some(Attempt { server, deadline: now + max_timeout.min((deadline - now) / share_count) })
+            Some(Attempt { index, server, deadline: now + max_timeout.min((deadline - now) / share_count) })
         })
     }
 
     /// Waits until a server has stopped backing off.
-    pub async fn wait_for_server(&self, deadline: Instant) {
+    pub async fn wait_for_server(&self) {
         let retry_time = self.servers.iter().map(|server| server.get_health().retry_time).min().flatten();
         if let Some(time) = retry_time.filter(|time| *time > Instant::now()) {
-            sleep_until(time.min(deadline)).await;
+            sleep_until(time).await;
         }
     }
 
-    /// Returns the first result of `read` that is not an error. `read` takes a server and the attempt's duration.
-    pub async fn run_read<'a, T, F: Future<Output = Result<T, ServerError>>>(
-        &'a self,
-        deadline: Instant,
-        read: impl Fn(&'a Arc<Server>, Duration) -> F,
-    ) -> Result<T, ClientError> {
-        let (mut failures, mut refusals) = (BTreeMap::new(), BTreeMap::new());
-        let (mut max_timeout, mut has_replaced_epoch) = (READ_TIMEOUT, false);
-        while Instant::now() < deadline {
-            let retry_time = Instant::now() + RETRY_DELAY;
-            let round_timeout = max_timeout;
-            for attempt in self.iter_attempts(deadline, round_timeout, 0) {
-                let server = attempt.server;
-                let error = match attempt.run_request(read(server, attempt.deadline - Instant::now())).await {
-                    Ok(value) => {
-                        server.record_success();
-                        return Ok(value);
-                    }
-                    Err(error) => error,
-                };
-                // One block may need longer on a slow link.
-                if matches!(error, ServerError::Timeout) {
-                    max_timeout = round_timeout.saturating_mul(2);
-                }
-                has_replaced_epoch |= matches!(error, ServerError::ReplacedEpoch { .. });
-                refusals.extend(error.to_refusal().map(|refusal| (&server.url, refusal)));
-                let description = server.record_failure(&error);
-                // A request that its deadline interrupted diagnoses less than the one before it.
-                if !matches!(error, ServerError::Timeout) || !failures.contains_key(&server.url) {
-                    failures.insert(&server.url, description);
-                }
-            }
-            if 2 * refusals.len() >= self.servers.len()
-                && let Some((_, refusal)) = refusals.pop_first()
-            {
-                return Err(refusal);
-            }
-            sleep_until(retry_time.min(deadline)).await;
-            self.wait_for_server(deadline).await;
-        }
-        let causes: String = failures.values().map(|failure| format!("; {failure}")).collect();
-        // Retired keys may have signed the evidence, so it counts only if no server has the known log.
-        if has_replaced_epoch {
-            return Err(ClientError::LogDiverged(format!(
-                "no server has the log that this client has verified{causes}"
-            )));
-        }
-        Err(ClientError::Unavailable(format!("timeout without a verified reply{causes}")))
+    /// Fails if at least half of the servers have last refused a request, since `start_time`.
+    pub fn check_refusals(&self, start_time: Instant) -> Result<(), ClientError> {
+        let failures = self.servers.iter().filter_map(|server| server.find_failure_since(start_time));
+        let mut refusals = Vec::from_iter(failures.filter_map(|error| error.to_refusal()));
+        if 2 * refusals.len() >= self.servers.len() { Err(refusals.swap_remove(0)) } else { Ok(()) }
+    }
+
+    /// Returns each server's last failure since `start_time`, and `error` unless it repeats one. Each follows a semicolon.
+    pub fn describe_failures(&self, start_time: Instant, error: Option<ReadError>) -> String {
+        let describe =
+            |it: &Arc<Server>| Some(format!("; {}: {}", it.url, it.find_failure_since(start_time)?));
+        let text: String = self.servers.iter().filter_map(describe).collect();
+        let error = error.map(|error| format!("; {}", quote_text(&error.to_string())));
+        error.filter(|error| !text.contains(error)).map_or(text.clone(), |error| text + &error)
     }
 }

@@ -4,34 +4,34 @@ use std::error::Error;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use attestlog_types::wire::{Answer, MAX_REPLY_BYTES, Query, QueryError, QueryReply, encode_frame};
+use attestlog_types::wire::{MAX_REPLY_BYTES, Query, QueryError, QueryReply, encode_frame};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Body;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, USER_AGENT};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, LOCATION, RETRY_AFTER, USER_AGENT};
 use hyper::{Method, Request, Uri};
 use hyper_util::client::legacy;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde_json::Value;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::accounts::AccountRequest;
 use super::batcher::Batcher;
-use super::connector::{Connector, create_connector};
+use super::connector::Connector;
 use super::error::{ServerError, quote_text};
 use super::lookup::LookupRequest;
-use super::replaced_log::HeadCheck;
 use super::submit::SubmitRequest;
 use super::{
-    CLUSTER_HEADER, ClientError, KEY_NAMESPACE_HEADER, MISSING_PERMISSION_PROBLEM, Trust,
+    CLUSTER_HEADER, ClientError, KEY_NAMESPACE_HEADER, MISSING_PERMISSION_PROBLEM, Settings,
     encode_key_namespace,
 };
+use crate::NodeError;
 
+/// HTTP/1.1 needs a connection for each.
+const MAX_QUERIES_IN_FLIGHT: usize = 512;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// It must end by itself, because a demoted server gets no attempt while another one answers.
-const SILENCE_DURATION: Duration = Duration::from_secs(2);
 const MAX_RETRY_AFTER_SECONDS: u64 = 60;
 /// Below the idle timeouts of common load balancers.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,15 +42,14 @@ pub(super) struct Server {
     /// Without a trailing slash.
     pub url: String,
     pub is_gateway: bool,
-    pub trust: Arc<Trust>,
+    pub settings: Arc<Settings>,
     /// One for each variant of the request.
     pub submissions: [Batcher<SubmitRequest>; 3],
-    /// Each has one batcher for either value of the request's flag.
+    /// One for either value of the request's flag.
     pub lookups: [Batcher<LookupRequest>; 2],
-    pub account_reads: [Batcher<AccountRequest>; 2],
-    pub head_check: HeadCheck,
-    /// Held during a read's check for a restore. It has the end time and the error of the last one that failed.
-    pub header_check: tokio::sync::Mutex<Option<(Instant, ServerError)>>,
+    query_slots: Semaphore,
+    /// With its time.
+    last_failure: Mutex<Option<(Instant, ServerError)>>,
     connections: legacy::Client<Connector, Full<Bytes>>,
     authorization: HeaderValue,
     cluster_id: HeaderValue,
@@ -69,15 +68,9 @@ pub(super) struct Health {
     /// The calls that shared a request all report its failure. Until this time, those count as one.
     repeat_time: Option<Instant>,
     failure_count: u32,
-    /// When its last attempt reached the timeout.
-    timeout_time: Option<Instant>,
 }
 
 impl Health {
-    fn is_silent(&self, now: Instant) -> bool {
-        self.timeout_time.is_some_and(|time| now < time + SILENCE_DURATION)
-    }
-
     fn record_call_failure(&mut self, now: Instant) {
         self.call_failure_time.get_or_insert(now);
     }
@@ -96,8 +89,8 @@ impl Server {
         url: &str,
         token: &str,
         is_gateway: bool,
-        tls_config: &Arc<rustls::ClientConfig>,
-        trust: Arc<Trust>,
+        create_connector: impl Fn(&Uri) -> Result<Connector, ClientError>,
+        settings: Arc<Settings>,
     ) -> Result<Self, ClientError> {
         let url = url.trim().trim_end_matches('/');
         if url.contains('@') {
@@ -124,19 +117,18 @@ impl Server {
         let connections = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .build(create_connector(&uri, tls_config)?);
-        let cluster_id = trust.verifier.get_genesis().get_cluster_id().to_string();
-        let [cluster_id, key_namespace] = [cluster_id, encode_key_namespace(&trust.key_namespace)]
+            .build(create_connector(&uri)?);
+        let cluster_id = settings.verifier.get_genesis().get_cluster_id().to_string();
+        let [cluster_id, key_namespace] = [cluster_id, encode_key_namespace(&settings.key_namespace)]
             .map(|digits| digits.try_into().expect("hexadecimal digits are a valid header value"));
         Ok(Self {
             url: url.into(),
             is_gateway,
-            trust,
+            settings,
             submissions: Default::default(),
             lookups: Default::default(),
-            account_reads: Default::default(),
-            head_check: HeadCheck::default(),
-            header_check: Default::default(),
+            query_slots: Semaphore::new(MAX_QUERIES_IN_FLIGHT),
+            last_failure: Mutex::default(),
             connections,
             authorization,
             cluster_id,
@@ -147,16 +139,16 @@ impl Server {
 
     /// Returns the unverified reply to a POST of `body`. It has no timeout, and follows no redirect.
     pub async fn post_request<T: BorshDeserialize>(&self, path: &str, body: Bytes) -> Result<T, ServerError> {
-        let body = self.send_request(Method::POST, path, body).await?;
+        let body = self.send_http_request(Method::POST, path, body).await?;
         borsh::from_slice(&body).map_err(|error| ServerError::InvalidReply(error.to_string()))
     }
 
     /// Like [`Self::post_request`], for a GET.
     pub async fn fetch_body(&self, path: &str) -> Result<Bytes, ServerError> {
-        self.send_request(Method::GET, path, Bytes::new()).await
+        self.send_http_request(Method::GET, path, Bytes::new()).await
     }
 
-    async fn send_request(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, ServerError> {
+    async fn send_http_request(&self, method: Method, path: &str, body: Bytes) -> Result<Bytes, ServerError> {
         let request = Request::builder()
             .method(method)
             .uri(format!("{}{path}", self.url))
@@ -183,7 +175,12 @@ impl Server {
         if status == 200 {
             return Ok(body);
         }
-        let detail = quote_text(&String::from_utf8_lossy(&body));
+        let detail = match parts.headers.get(LOCATION).filter(|_| parts.status.is_redirection()) {
+            Some(location) => quote_text(&format!(
+                "the server redirects to {location:?}; if you trust that address with the token, use it as the URL"
+            )),
+            None => quote_text(&String::from_utf8_lossy(&body)),
+        };
         if REFUSAL_CODES.contains(&status) {
             return Err(ServerError::Refused { status, detail });
         }
@@ -192,31 +189,43 @@ impl Server {
         }
         let seconds = parts.headers.get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
         let retry_after = Duration::from_secs(seconds.unwrap_or(0).min(MAX_RETRY_AFTER_SECONDS));
-        Err(ServerError::Unavailable { message: format!("HTTP {status}: {detail}"), retry_after })
+        let message = format!("HTTP {status}: {detail}");
+        Err(match status {
+            429 => ServerError::Overloaded { message, retry_after },
+            _ => ServerError::Unavailable { message, retry_after },
+        })
     }
 
-    /// Returns the unverified answer. With `is_fresh`, the server first runs a freshness round.
+    /// Returns the unverified reply.
     pub async fn send_query(
         &self,
         min_height: u64,
-        is_fresh: bool,
         query: Query,
-    ) -> Result<Answer, ServerError> {
-        let path = if is_fresh { "/v1/query?fresh=true" } else { "/v1/query" };
-        let reply =
-            self.post_request::<Result<QueryReply, QueryError>>(path, encode_frame(&(min_height, query)));
-        match reply.await {
-            // That comes from a wrong URL or a proxy, and must not read as an unknown account.
-            Err(error @ ServerError::Refused { status: 404, .. }) => {
-                Err(ServerError::new_unavailable(error.to_string()))
-            }
-            reply => Ok(reply??.answer),
+    ) -> Result<Result<QueryReply, QueryError>, ServerError> {
+        let _slot = self.query_slots.acquire().await;
+        self.post_request("/v1/query", encode_frame(&(min_height, query))).await.map_err(
+            |error| match error {
+                // The query is valid, so that comes from a wrong URL, a proxy or another release.
+                ServerError::Refused { status: 400 | 404, .. } => {
+                    ServerError::new_unavailable(error.to_string())
+                }
+                error => error,
+            },
+        )
+    }
+
+    /// Records `error`, and returns it as that of a peer.
+    pub fn record_read_failure(&self, error: &ServerError) -> NodeError {
+        self.record_failure(error);
+        match error {
+            ServerError::Overloaded { .. } => QueryError::Overloaded.into(),
+            error => NodeError::Unreachable(error.to_string()),
         }
     }
 
-    /// A check of another server's reply does not wait for such a server, or a call would pay twice for it.
-    pub fn is_silent(&self) -> bool {
-        self.get_health().is_silent(Instant::now())
+    pub fn find_failure_since(&self, start_time: Instant) -> Option<ServerError> {
+        let failure = self.last_failure.lock().expect("no holder panics").clone();
+        failure.filter(|(time, _)| *time >= start_time).map(|(_, error)| error)
     }
 
     pub fn get_health(&self) -> Health {
@@ -230,7 +239,6 @@ impl Server {
 
     pub fn record_success(&self) {
         let mut health = self.health.lock().expect("no holder panics");
-        health.timeout_time = None;
         (health.failure_count, health.call_failure_time, health.success_time) =
             (0, None, Some(Instant::now()));
     }
@@ -243,7 +251,6 @@ impl Server {
     pub fn record_failure(&self, error: &ServerError) -> String {
         let (now, description) = (Instant::now(), format!("{}: {error}", self.url));
         let mut health = self.health.lock().expect("no holder panics");
-        health.timeout_time = matches!(error, ServerError::Timeout).then_some(now);
         let is_repeated = health.repeat_time.is_some_and(|time| now < time);
         if !is_repeated {
             let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << health.failure_count.min(8)));
@@ -254,15 +261,12 @@ impl Server {
             // These can be particular to one call, which must not delay the others.
             ServerError::Timeout
             | ServerError::Inconclusive(_)
-            | ServerError::Pruned(_)
             | ServerError::Refused { .. }
             | ServerError::MissingPermission(_) => None,
-            ServerError::Unavailable { retry_after, .. } => {
+            ServerError::Unavailable { retry_after, .. } | ServerError::Overloaded { retry_after, .. } => {
                 health.repeat_time.map(|time| time + *retry_after)
             }
-            ServerError::InvalidReply(_) | ServerError::ReplacedEpoch { .. } | ServerError::ReplyTooLarge => {
-                health.repeat_time
-            }
+            ServerError::InvalidReply(_) | ServerError::ReplyTooLarge => health.repeat_time,
         };
         match retry_time {
             Some(_) => health.demotion_time = Some(now),
@@ -270,6 +274,7 @@ impl Server {
         }
         health.retry_time = health.retry_time.max(retry_time);
         drop(health);
+        *self.last_failure.lock().expect("no holder panics") = Some((now, error.clone()));
         if !is_repeated {
             self.log_failure(matches!(error, ServerError::InvalidReply(_)), description.clone());
         }
@@ -277,7 +282,7 @@ impl Server {
     }
 
     fn log_failure(&self, is_false_reply: bool, description: String) {
-        match &self.trust.failure_logger {
+        match &self.settings.failure_logger {
             Some(logger) => logger(is_false_reply, description),
             None if is_false_reply => tracing::warn!("{description}"),
             None => tracing::info!("{description}"),
@@ -293,13 +298,6 @@ fn describe_transport_error(error: &(dyn Error + 'static)) -> ServerError {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn server_counts_as_silent_only_shortly_after_its_timeout() {
-        let now = Instant::now();
-        let health = Health { timeout_time: Some(now), ..Health::default() };
-        assert!(health.is_silent(now) && !health.is_silent(now + Duration::from_secs(5)));
-    }
 
     #[test]
     fn success_of_another_server_demotes_and_a_later_timeout_does_not_undo_it() {

@@ -6,19 +6,21 @@ use std::time::Duration;
 use attestlog_types::operation::check_currencies;
 use attestlog_types::wire::encode_frame;
 use attestlog_types::{
-    Envelope, Genesis, MAX_ENVELOPE_OPERATIONS, Operation, OperationKind as Kind, Permissions,
+    Committee, Envelope, Genesis, MAX_ENVELOPE_OPERATIONS, NodeIndex, Operation, OperationKind as Kind,
+    Permissions,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::batcher::{Batcher, SharedRequest, send_shared};
 use super::collector::Collector;
 use super::error::ServerError;
-use super::evidence::Evidence;
-use super::lookup::{LookupRequest, check_distinct_ids, split_batches};
+use super::lookup::{LOOKUP_TIMEOUT, check_distinct_ids, split_batches};
 use super::server::Server;
 use super::{Client, ClientError, LookupItem, OutcomeReport, Shared};
 use crate::get_cluster_time_us;
+use crate::reader::Candidates;
 use crate::submitter::check_operations;
+use crate::verifier::Evidence;
 
 /// A larger call is sent in order, one batch at a time.
 const BATCH_SIZE: usize = 4096;
@@ -104,10 +106,11 @@ impl SharedRequest for SubmitRequest {
     }
 
     async fn send_items(self, server: &Server, items: Vec<Self::Item>) -> Result<Evidence, ServerError> {
-        let (path, body) = match &server.trust.signer {
+        let (path, body) = match &server.settings.signer {
             Some((index, key)) => {
                 let operations = items.iter().map(|(operation, _)| *operation).collect();
-                let envelope = Envelope::sign(server.trust.verifier.get_genesis(), *index, key, operations);
+                let envelope =
+                    Envelope::sign(server.settings.verifier.get_genesis(), *index, key, operations);
                 let envelope =
                     envelope.map_err(|error| ServerError::Refused { status: 422, detail: error.0 })?;
                 ("/v1/submit/envelope", envelope.as_bytes().clone())
@@ -119,13 +122,7 @@ impl SharedRequest for SubmitRequest {
             items.iter().any(|(it, _)| check_currencies(std::slice::from_ref(it), &[], "").is_err());
         let path = format!("{path}{}", if needs_consent { "?allow_currency=true" } else { "" });
         let answer = server.post_request(&path, body).await?;
-        Evidence::verify_answer(server, answer, items.len()).await.map_err(|error| match error {
-            // That refused a query for a proof. The submission itself was accepted.
-            ServerError::Refused { .. } => {
-                ServerError::Inconclusive(format!("cannot verify the reply: {error}"))
-            }
-            error => error,
-        })
+        Ok(server.verify_answer(answer, items.len()).await?)
     }
 }
 
@@ -171,14 +168,14 @@ impl Client {
         check_operations(operations)?;
         check_currencies(
             operations,
-            &self.shared.trust.allowed_currencies,
+            &self.shared.settings.allowed_currencies,
             "add it to the client's allowed currencies",
         )
         .map_err(|error| ClientError::Invalid(error.0))?;
         for Operation { kind, .. } in operations {
             use Kind::{AddSigner, CancelEpoch, RecordBatch, RevokeSigner, SetPermissions};
             if matches!(kind, AddSigner | RevokeSigner | SetPermissions | RecordBatch | CancelEpoch)
-                && self.shared.trust.signer.is_none()
+                && self.shared.settings.signer.is_none()
             {
                 let name = kind.get_name();
                 return Err(ClientError::Invalid(format!(
@@ -210,12 +207,11 @@ impl<'a> Submission<'a> {
         while !collector.is_complete() && Instant::now() < self.deadline {
             let retry_time = Instant::now() + retry_delay;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
-            self.shared.gateways.wait_for_server(self.deadline).await;
+            let _ = timeout_at(self.deadline, self.shared.gateways.wait_for_server()).await;
             self.try_gateways(collector).await?;
             if !collector.is_complete() {
                 // Nodes hold the outcomes whose reply was lost. Boxed, to keep the future of a healthy call small.
-                let deadline = self.deadline.min(Instant::now() + RECOVERY_TIMEOUT);
-                Box::pin(LookupRequest::default().ask_servers(&self.shared.nodes, collector, deadline)).await;
+                Box::pin(self.ask_nodes(collector)).await;
                 collector.accept_pruned_claims();
                 if collector.are_open_groups_undisclosed() {
                     break;
@@ -229,20 +225,59 @@ impl<'a> Submission<'a> {
         Ok(())
     }
 
+    fn has_nodes(&self) -> bool {
+        self.shared.reader.get_transport().pool.servers.len() > self.shared.gateways.servers.len()
+    }
+
+    async fn ask_nodes(&self, collector: &mut Collector<'_>) {
+        if self.has_nodes() {
+            let reader = self
+                .shared
+                .reader
+                .without_log_check()
+                .with_timeout(LOOKUP_TIMEOUT.min(self.deadline - Instant::now()));
+            let lookup = collector.ask_servers(&reader, 0, Candidates::Servers { are_gateways: false });
+            // The gateways' failures are the diagnosis.
+            let _ = timeout_at(self.deadline.min(Instant::now() + RECOVERY_TIMEOUT), lookup).await;
+        }
+    }
+
+    /// Fails unless the receipts of `evidence` are of the current incarnation. Returns the committee whose statements count.
+    async fn confirm_evidence(&self, evidence: &Evidence) -> Result<Option<Arc<Committee>>, ServerError> {
+        let (verifier, mut confirmed) = (&self.shared.settings.verifier, None);
+        if !evidence.statements.is_empty() || !(evidence.outcomes.is_empty() || verifier.is_started(true)) {
+            let reader = self.shared.reader.without_log_check();
+            let result = Box::pin(reader.confirm_committee()).await;
+            if let Some(error) = result.as_ref().err().filter(|_| !verifier.is_started(true)) {
+                return Err(ServerError::Inconclusive(format!(
+                    "no quorum has confirmed the log of the reply: {error}"
+                )));
+            }
+            confirmed = result.ok();
+        }
+        let is_current = evidence.committee.get_incarnation() == verifier.get_incarnation();
+        is_current
+            .then_some(confirmed)
+            .ok_or_else(|| ServerError::Inconclusive("a recovery has ended its log".into()))
+    }
+
     async fn try_gateways(&mut self, collector: &mut Collector<'_>) -> Result<(), ClientError> {
-        let (mut refusal, fallback_count) = (None, self.shared.nodes.servers.len().min(1));
+        let (mut refusal, fallback_count) = (None, usize::from(self.has_nodes()));
         for attempt in self.shared.gateways.iter_attempts(self.deadline, SUBMIT_TIMEOUT, fallback_count) {
             let operations = collector.iter_open_items().filter_map(LookupItem::get_operation);
             let attach_key =
                 |operation: &Operation| (*operation, operation.idempotency_key.and(self.key.clone()));
             let items = Vec::from_iter(operations.map(attach_key));
-            let genesis = self.shared.trust.verifier.get_genesis();
+            let genesis = self.shared.settings.verifier.get_genesis();
             let request =
                 SubmitRequest::for_operations(genesis, items.iter().map(|(operation, _)| operation));
-            let reply = send_shared(attempt.server, request, items);
+            let reply = async {
+                let evidence = send_shared(attempt.server, request, items).await?;
+                Ok((self.confirm_evidence(&evidence).await?, evidence))
+            };
             let error = match attempt.run_request(reply).await {
-                Ok(evidence) => {
-                    collector.add_evidence(attempt.server, &evidence);
+                Ok((confirmed, evidence)) => {
+                    collector.add_replies([(attempt.index as NodeIndex, evidence.clone())], confirmed);
                     collector.add_conflict_claims(&evidence);
                     self.last_reply = Some((attempt.server, evidence.clone()));
                     if collector.is_complete() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use attestlog_clock::MachineTime;
 use attestlog_types::Hash;
-use attestlog_types::wire::BlockSelector;
+use attestlog_types::wire::{BlockSelector, Query};
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde::Deserialize;
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::server::Server;
 use super::{Client, Shared};
+use crate::peer::send_query;
 
 /// Also the largest error of an estimate, since a reply may have been made at any time during its round.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -77,7 +78,7 @@ impl Shared {
         let is_credible = offset_us.saturating_sub(wall_offset_us) <= MAX_UNPROVEN_LEAD_US
             || self.has_log_reached(offset_us - MAX_UNPROVEN_LEAD_US).await;
         if is_credible {
-            self.clock.set_offset(offset_us);
+            self.reader.get_clock().set_offset(offset_us);
         }
         is_credible
     }
@@ -85,9 +86,12 @@ impl Shared {
     /// Returns whether a gateway proves a final block whose time is at least `offset_us` after the boot clock.
     async fn has_log_reached(&self, offset_us: i64) -> bool {
         let min_time_us = MachineTime::read_boot_us().saturating_add_signed(offset_us);
-        let heads = self.gateways.servers.iter().map(|it| it.fetch_header(0, false, BlockSelector::Latest));
+        let heads = self.gateways.servers.iter().map(|server| async move {
+            let reply = send_query(&**server, 0, Query::Finality(BlockSelector::Latest)).await?;
+            self.settings.verifier.verify_selected_header(BlockSelector::Latest, 0, reply.answer)
+        });
         let has_proof = FuturesUnordered::from_iter(heads)
-            .any(|head| ready(head.is_ok_and(|head| head.timestamp_us >= min_time_us)));
+            .any(|head| ready(head.is_ok_and(|head| head.header.timestamp_us >= min_time_us)));
         timeout(PROOF_TIMEOUT, has_proof).await.unwrap_or(false)
     }
 }
@@ -100,7 +104,7 @@ impl Server {
         let reply: TimeReply = serde_json::from_slice(&body).ok()?;
         let [min_us, max_us] = [MachineTime::read_boot_us(), sent_us]
             .map(|boot_us| MachineTime { boot_us, wall_us: reply.time_us }.get_wall_offset_us());
-        (reply.cluster_id == self.trust.verifier.get_genesis().get_cluster_id())
+        (reply.cluster_id == self.settings.verifier.get_genesis().get_cluster_id())
             .then(|| wall_offset_us.clamp(min_us, max_us))
     }
 }

@@ -4,26 +4,26 @@ mod currencies;
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
+use attestlog_types::account_denial::DenialRequest;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
-use attestlog_types::{Account, AccountState, FinalityProof, ProvenAccounts};
+use attestlog_types::{Account, AccountState, FinalityProof, NodeIndex, ProvenAccounts};
+use futures_util::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use super::failover::{Candidates, Verdict};
 use super::fresh::JoinedRound;
-use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use super::{Candidates, Reader, Transport, Verdict, check_match, check_min_height, make_mismatch_error};
+use crate::clock::read_random_bytes;
+use crate::verifier::is_same_committee;
 use crate::{NodeError, ReadError};
 
 /// The shortest time between two queries that are not full. See `journal/balance-reads.md`.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
-/// The reads of one round are split into queries of this size, which a node proves without handing them to
-/// another thread.
-const FRESH_BATCH_SIZE: usize = 64;
 
 /// An account at a final height.
 #[derive(Clone, Debug)]
@@ -96,7 +96,7 @@ impl AccountQueue {
     }
 }
 
-impl Reader {
+impl<T: Transport> Reader<T> {
     pub async fn read_account(&self, id: u64) -> Result<AccountRead, ReadError> {
         let read = || self.query_account(id);
         if self.is_fresh() {
@@ -122,6 +122,10 @@ impl Reader {
         Ok((read, terms_proof))
     }
 
+    fn lock_account_queue(&self) -> MutexGuard<'_, AccountQueue> {
+        self.queues.accounts.lock().expect("no holder panics")
+    }
+
     async fn query_account(&self, id: u64) -> ReadResult {
         let (sender, receiver) = oneshot::channel();
         if self.is_fresh() {
@@ -135,9 +139,9 @@ impl Reader {
 
     /// The round sets the pace, so these reads do not also wait for `BATCH_INTERVAL`.
     fn enqueue_fresh_read(&self, id: u64, sender: oneshot::Sender<ReadResult>) {
-        let mut queue = self.account_queue.lock();
+        let mut queue = self.lock_account_queue();
         let joined = self.join_round();
-        let batch = queue.round_batches.entry(joined.round.number).or_default();
+        let batch = queue.round_batches.entry(joined.number).or_default();
         let is_first = batch.is_empty();
         batch.entry(id).or_default().push(sender);
         drop(queue);
@@ -146,14 +150,14 @@ impl Reader {
         }
     }
 
-    async fn answer_after_round(self, joined: JoinedRound) {
-        let result = self.wait_for_round(&joined).await;
-        let batch = self.account_queue.lock().round_batches.remove(&joined.round.number);
+    async fn answer_after_round(self, joined: JoinedRound<T>) {
+        let (number, result) = (joined.number, self.wait_for_round(joined).await);
+        let batch = self.lock_account_queue().round_batches.remove(&number);
         let mut batch = batch.unwrap_or_default();
         if let Err(error) = result {
             return send_to_all(batch.into_values().flatten(), Err(error));
         }
-        while let Some(&id) = batch.keys().nth(FRESH_BATCH_SIZE) {
+        while let Some(&id) = batch.keys().nth(T::FRESH_BATCH_SIZE) {
             let remainder = batch.split_off(&id);
             tokio::spawn(self.clone().answer_batch(mem::replace(&mut batch, remainder)));
         }
@@ -162,7 +166,7 @@ impl Reader {
 
     /// Timers have a resolution of 1 ms, so under load it is the next read that sends a batch on time.
     fn enqueue_read(&self, id: u64, sender: oneshot::Sender<ReadResult>) {
-        let mut queue = self.account_queue.lock();
+        let mut queue = self.lock_account_queue();
         let (now, is_first) = (Instant::now(), queue.batch.is_empty());
         queue.batch.entry(id).or_default().push(sender);
         let due_batch = queue.take_due_batch(now);
@@ -177,7 +181,7 @@ impl Reader {
     /// If the queue is not due at `time`, it holds a later batch, which has its own call.
     async fn flush_queue(self, time: Instant) {
         sleep_until(time).await;
-        let due_batch = self.account_queue.lock().take_due_batch(Instant::now());
+        let due_batch = self.lock_account_queue().take_due_batch(Instant::now());
         if let Some(batch) = due_batch {
             self.answer_batch(batch).await;
         }
@@ -191,18 +195,18 @@ impl Reader {
         }
     }
 
-    /// Answers and removes at least one account of `batch`, unless the epoch ends. Absence has no proof and is asked
+    /// Answers and removes at least one account of `batch`, unless the committee changes. Absence has no proof and is asked
     /// of a third of the stake, so that is left to a query without the accounts that exist.
     async fn query_batch(&self, batch: &mut Batch) -> Result<(), ReadError> {
+        self.ensure_started().await?;
+        let committee = self.get_committee();
         // Loaded after each of the reads began, so it covers every receipt that their callers had seen.
         let min_height = self.get_min_height();
-        let known =
-            self.get_cluster().get_latest_finality().filter(|proof| proof.header.height >= min_height);
+        let known = self.get_verifier().get_head().filter(|proof| proof.header.height >= min_height);
         let certificate = known.as_ref().and_then(|proof| proof.certificate.clone()).map(Box::new);
         let query = Query::Accounts { ids: batch.keys().copied().collect(), certificate };
         // Accounts are never deleted, so the lowest claimed height is one at which an honest node lacked them.
-        let (mut absent_stake, mut absent_height) = (0, u64::MAX);
-        let committee = self.get_committee();
+        let (mut denying_peers, mut absent_height) = (Vec::new(), u64::MAX);
         let judge = |node, reply| {
             let reply = Arc::new(self.check_accounts(batch, known.as_ref(), min_height, reply)?);
             let height = reply.finality.header.height;
@@ -213,24 +217,42 @@ impl Reader {
             if reply.accounts.is_some() {
                 return Ok(Verdict::Accept(None));
             }
-            absent_stake += committee.get_stake(node);
+            denying_peers.push(node);
             absent_height = absent_height.min(height);
-            if !self.is_confirmed(&committee, absent_stake) {
+            let stake = denying_peers.iter().map(|peer| committee.get_stake(*peer)).sum();
+            if T::IS_AUTHENTICATED && !self.is_confirmed(&committee, stake) {
                 return Ok(Verdict::AskVerifiers);
             }
             Ok(Verdict::Accept(Some(absent_height)))
         };
         let candidates = if self.is_fresh() { Candidates::Nearest } else { Candidates::All };
         if let Some(Some(height)) =
-            self.query_committee(&committee, min_height, query, candidates, judge).await?
-            && self.is_epoch_current(&committee, min_height).await?
+            self.query_committee(&committee, min_height, &query, candidates, judge).await?
+            && is_same_committee(&*self.confirm_committee().await?, &committee)
         {
-            send_to_all(
-                mem::take(batch).into_values().flatten(),
-                Ok(AccountRead { height, state: None, reply: None }),
-            );
+            let answer_reads = |(id, senders)| self.report_absence(id, height, &denying_peers, senders);
+            Box::pin(join_all(mem::take(batch).into_iter().map(answer_reads))).await;
         }
         Ok(())
+    }
+
+    /// A server's word has no stake, so over HTTP a blocking set must sign the absence that `peers` claim.
+    async fn report_absence(
+        &self,
+        account: u64,
+        height: u64,
+        peers: &[NodeIndex],
+        senders: Vec<oneshot::Sender<ReadResult>>,
+    ) {
+        let mut result = Ok(AccountRead { height, state: None, reply: None });
+        if !T::IS_AUTHENTICATED {
+            let request = DenialRequest { account, nonce: read_random_bytes() };
+            if let Err(error) = self.without_rounds().collect_account_denials(request).await {
+                peers.iter().for_each(|peer| self.get_transport().demote_peer(*peer));
+                result = Err(error);
+            }
+        }
+        send_to_all(senders, result);
     }
 
     /// Verifies `reply`, which may prove only accounts of `batch`.
@@ -245,7 +267,7 @@ impl Reader {
         let finality = match finality {
             Some(mut finality) => {
                 check_min_height(finality.header.height, min_height)?;
-                self.get_cluster().verify_finality(&mut finality)?;
+                self.get_verifier().verify_finality(&mut finality)?;
                 Arc::from(finality)
             }
             None => known.cloned().ok_or_else(make_mismatch_error)?,

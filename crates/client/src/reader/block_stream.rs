@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply};
 use attestlog_types::{Block, DecodeError, FinalityProof, Hash, Header, NodeIndex};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
-use super::failover::Verdict;
-use super::{Reader, check_match, make_mismatch_error};
-use crate::block_checks::{check_header_chain, decode_blocks, decode_header, is_recent};
+use super::{Reader, Transport, Verdict, check_match, make_mismatch_error};
+use crate::verifier::{check_header_chain, decode_blocks, decode_header};
 use crate::{LogChange, NodeError, ReadError};
 
 const BATCH_BYTES: u32 = 4 << 20;
+const MAX_HEAD_AGE_US: u64 = 2_000_000;
 const PREFETCHED_BATCH_COUNT: usize = 4;
 /// The pause after a poll that every node answered without a block.
 const EMPTY_POLL_DELAY: Duration = Duration::from_millis(20);
@@ -44,10 +45,10 @@ impl BlockCursor {
 }
 
 /// Where a stream continues. `parent_hash` is unknown until a stream that began at a height has a block.
-#[derive(Clone, Copy)]
-struct StreamPosition {
-    next_height: u64,
-    parent_hash: Option<Hash>,
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StreamPosition {
+    pub next_height: u64,
+    pub parent_hash: Option<Hash>,
 }
 
 impl StreamPosition {
@@ -55,7 +56,7 @@ impl StreamPosition {
         Self { next_height: cursor.height.saturating_add(1), parent_hash: Some(cursor.hash) }
     }
 
-    fn from_last_header(header: &Header) -> Self {
+    pub fn from_last_header(header: &Header) -> Self {
         Self::from_cursor(BlockCursor::from_header(header))
     }
 
@@ -70,8 +71,9 @@ struct FetchedBatch {
     /// The `parent_hash` of the first block.
     parent_hash: Hash,
     finality: FinalityProof,
-    /// Whether it has at least half of the requested bytes.
-    is_large: bool,
+    /// Whether it reaches the present, or has at least half of the requested bytes. A peer could answer just before each
+    /// hedge, with less than the log has grown.
+    is_complete: bool,
     decoding: JoinHandle<Result<Vec<Arc<Block>>, DecodeError>>,
 }
 
@@ -102,6 +104,33 @@ impl Reader {
         BlockStream { reader: self.clone(), position: StreamPosition::from_cursor(cursor), prefetcher: None }
     }
 
+    /// `follows_invalid_reply` applies to the first batch, as in `fetch_batch`.
+    async fn prefetch_blocks(
+        self,
+        mut position: StreamPosition,
+        mut follows_invalid_reply: bool,
+        batches: mpsc::Sender<Result<FetchedBatch, ReadError>>,
+    ) {
+        // The first poll does not wait, so that a cursor above the end of the log is reported at once.
+        let (mut last_node, mut wait_ms) = (None, 0);
+        while let Ok(permit) = batches.reserve().await {
+            match self.fetch_batch(position, BATCH_BYTES, wait_ms, last_node, follows_invalid_reply).await {
+                Ok(Some(batch)) => {
+                    follows_invalid_reply = false;
+                    position = StreamPosition::from_last_header(&batch.finality.header);
+                    last_node = Some(batch.node).filter(|_| batch.is_complete);
+                    permit.send(Ok(batch));
+                }
+                Ok(None) if wait_ms == 0 => {}
+                Ok(None) => tokio::time::sleep(EMPTY_POLL_DELAY).await,
+                Err(error) => return permit.send(Err(error)),
+            }
+            wait_ms = MAX_WAIT_MS;
+        }
+    }
+}
+
+impl<T: Transport> Reader<T> {
     /// Fails with [`ReadError::LogChanged`] unless the log contains the block of `cursor`. With `min_height`,
     /// a log that is shorter gives [`ReadError::NotFound`], since the nodes may only be behind.
     pub async fn check_cursor(&self, cursor: BlockCursor) -> Result<(), ReadError> {
@@ -143,21 +172,22 @@ impl Reader {
     }
 
     /// Passes the first reply with valid headers to `finish`, which must check the bodies.
-    async fn query_blocks<T>(
+    async fn query_blocks<V>(
         &self,
         from_height: u64,
         max_bytes: u32,
         wait_ms: u32,
         first_choice: Option<NodeIndex>,
-        finish: impl Fn(NodeIndex, Vec<Bytes>, FinalityProof) -> Result<T, NodeError>,
-    ) -> Result<Option<T>, ReadError> {
+        finish: impl Fn(NodeIndex, Vec<Bytes>, FinalityProof) -> Result<V, NodeError>,
+    ) -> Result<Option<V>, ReadError> {
+        self.ensure_started().await?;
         let start_time = tokio::time::Instant::now();
         let min_height = self.get_min_height();
         let mut has_empty_reply = false;
         let judge = |node, reply: QueryReply| match reply.answer {
             Answer::Blocks { blocks, finality: Some(mut finality) } => {
                 check_header_chain(from_height, &blocks, &finality.header)?;
-                self.get_cluster().verify_finality(&mut finality)?;
+                self.get_verifier().verify_finality(&mut finality)?;
                 Ok(Verdict::Accept(Some(finish(node, blocks, *finality)?)))
             }
             Answer::Blocks { finality: None, .. } => {
@@ -175,43 +205,17 @@ impl Reader {
         if result.is_err() && has_empty_reply { Ok(None) } else { result }
     }
 
-    /// `follows_invalid_reply` applies to the first batch, as in `fetch_batch`.
-    async fn prefetch_blocks(
-        self,
-        mut position: StreamPosition,
-        mut follows_invalid_reply: bool,
-        batches: mpsc::Sender<Result<FetchedBatch, ReadError>>,
-    ) {
-        // The first poll does not wait, so that a cursor above the end of the log is reported at once.
-        let (mut last_node, mut wait_ms) = (None, 0);
-        while let Ok(permit) = batches.reserve().await {
-            match self.fetch_batch(position, wait_ms, last_node, follows_invalid_reply).await {
-                Ok(Some(batch)) => {
-                    follows_invalid_reply = false;
-                    position = StreamPosition::from_last_header(&batch.finality.header);
-                    // A node could answer just before each hedge, with less than the log has grown.
-                    let is_current = is_recent(&batch.finality.header, self.get_time_us());
-                    last_node = Some(batch.node).filter(|_| is_current || batch.is_large);
-                    permit.send(Ok(batch));
-                }
-                Ok(None) if wait_ms == 0 => {}
-                Ok(None) => tokio::time::sleep(EMPTY_POLL_DELAY).await,
-                Err(error) => return permit.send(Err(error)),
-            }
-            wait_ms = MAX_WAIT_MS;
-        }
-    }
-
     /// Returns the blocks at `position`, or `None` if the log still ends there. If it `follows_invalid_reply`, it checks
     /// the bodies before it accepts a reply, and so goes on to every node. Demotion alone may choose a liar each time.
     async fn fetch_batch(
         &self,
         position: StreamPosition,
+        max_bytes: u32,
         wait_ms: u32,
         first_choice: Option<NodeIndex>,
         follows_invalid_reply: bool,
     ) -> Result<Option<FetchedBatch>, ReadError> {
-        let start_decoding = |node, blocks: Vec<Bytes>, finality| {
+        let start_decoding = |node, blocks: Vec<Bytes>, finality: FinalityProof| {
             if follows_invalid_reply {
                 decode_blocks(blocks.clone())?;
             }
@@ -219,13 +223,14 @@ impl Reader {
             Ok(FetchedBatch {
                 node,
                 parent_hash,
+                is_complete: finality.header.timestamp_us.abs_diff(self.get_time_us()) <= MAX_HEAD_AGE_US
+                    || blocks.iter().map(Bytes::len).sum::<usize>() >= max_bytes as usize / 2,
                 finality,
-                is_large: blocks.iter().map(Bytes::len).sum::<usize>() >= BATCH_BYTES as usize / 2,
                 decoding: spawn_blocking(move || decode_blocks(blocks)),
             })
         };
         let height = position.next_height;
-        let result = self.query_blocks(height, BATCH_BYTES, wait_ms, first_choice, start_decoding).await;
+        let result = self.query_blocks(height, max_bytes, wait_ms, first_choice, start_decoding).await;
         match &result {
             Ok(Some(batch)) if position.parent_hash.is_some_and(|hash| hash != batch.parent_hash) => {
                 return Err(LogChange::Replaced { height: height - 1 }.into());
@@ -243,6 +248,31 @@ impl Reader {
             _ => {}
         }
         result
+    }
+
+    /// One step of a stream, for a caller that keeps the position itself.
+    pub(crate) async fn read_next_batch(
+        &self,
+        position: StreamPosition,
+        max_bytes: u32,
+        wait: Duration,
+    ) -> Result<Option<BlockBatch>, ReadError> {
+        let fetched = self.fetch_batch(position, max_bytes, wait.as_millis() as u32, None, false).await?;
+        let Some(mut batch) = fetched else { return Ok(None) };
+        if !batch.is_complete {
+            self.get_transport().demote_peer(batch.node);
+        }
+        self.finish_batch(&mut batch).await.map(Some)
+    }
+
+    /// Cancel safe.
+    async fn finish_batch(&self, batch: &mut FetchedBatch) -> Result<BlockBatch, ReadError> {
+        let decoded = (&mut batch.decoding).await.map_err(|_| ReadError::Timeout(self.timeout))?;
+        let blocks = decoded.map_err(NodeError::from).map_err(|error| {
+            self.get_transport().record_result(batch.node, Some(&error));
+            self.make_node_error(batch.node, error)
+        })?;
+        Ok(BlockBatch { blocks, finality: batch.finality.clone() })
     }
 }
 
@@ -298,14 +328,8 @@ impl Prefetcher {
             // The task ends early only when the runtime shuts down.
             empty => empty.insert(self.batches.recv().await.ok_or(ReadError::Timeout(reader.timeout))??),
         };
-        let decoded = (&mut current.decoding).await;
-        let FetchedBatch { node, finality, .. } = self.current.take().expect("it was set above");
-        match decoded.map_err(|_| ReadError::Timeout(reader.timeout))? {
-            Ok(blocks) => Ok(BlockBatch { blocks, finality }),
-            Err(error) => {
-                reader.get_connection(node).demote_node();
-                Err(reader.make_node_error(node, error.into()))
-            }
-        }
+        let result = reader.finish_batch(current).await;
+        self.current = None;
+        result
     }
 }

@@ -2,21 +2,20 @@
 
 use std::time::Duration;
 
-use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
+use attestlog_types::wire::{BlockSelector, Query, QueryReply};
 use attestlog_types::{FinalityProof, Header, NodeIndex};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
 
-use super::failover::Verdict;
-use super::{Reader, check_match, check_min_height, make_mismatch_error};
-use crate::{NodeError, ReadError};
+use super::{Candidates, ReadRequest, Reader, Transport, Verdict, check_match, make_mismatch_error};
+use crate::ReadError;
 
 /// How long `read_highest_head` waits for the other nodes after the first valid answer.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A live log has a block every 200 ms, so a much older head suggests a node that is cut off or lies.
 const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
 
-impl Reader {
+impl<T: Transport> Reader<T> {
     /// Returns a final header with its proof. With `min_height`, `BlockSelector::Latest` is one node's head.
     pub async fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof, ReadError> {
         let read = || async { Ok(self.query_finality(selector).await?.1) };
@@ -26,7 +25,7 @@ impl Reader {
             }
             BlockSelector::Latest if self.is_fresh() && self.pinned_node.is_none() => {
                 self.confirm_fresh_height().await?;
-                let latest = self.get_cluster().get_latest_finality();
+                let latest = self.get_verifier().get_head();
                 let latest = latest.filter(|proof| proof.header.height >= self.get_floor_height());
                 match latest {
                     Some(proof) => Ok(FinalityProof::clone(&proof)),
@@ -47,16 +46,34 @@ impl Reader {
         self.read_highest_head().await
     }
 
+    /// Like `read_latest_finality`, after a wait for `min_height`. A lower head shows where the log ends.
+    pub async fn wait_for_head(&self, min_height: u64) -> Result<FinalityProof, ReadError> {
+        if min_height > 0 {
+            self.with_min_height(min_height).query_finality(BlockSelector::Latest).await.ok();
+        }
+        self.read_latest_finality().await
+    }
+
     async fn read_highest_head(&self) -> Result<FinalityProof, ReadError> {
         let selector = BlockSelector::Latest;
         let (_, mut latest) = self.query_finality(selector).await?;
-        let nodes = self.get_committee().get_nodes().filter(|_| self.pinned_node.is_none());
+        let (committee, query) = (&self.get_committee(), &Query::Finality(selector));
+        let request = ReadRequest {
+            committee,
+            query,
+            min_height: 0,
+            candidates: Candidates::All,
+            timeout: self.timeout,
+        };
+        let peers = self.get_transport().plan_read(&request).peers.into_iter().filter(|_| !self.is_pinned());
         let mut replies: FuturesUnordered<_> =
-            nodes.map(|node| self.get_connections().send_query(node, 0, Query::Finality(selector))).collect();
+            peers.map(|peer| T::send_query(self, peer, &request)).collect();
         let deadline = Instant::now() + STRAGGLER_TIMEOUT;
         while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
             let min_height = latest.header.height + 1;
-            if let Ok(proof) = reply.and_then(|reply| self.check_finality(selector, min_height, reply)) {
+            if let Ok(proof) = reply
+                .and_then(|it| self.get_verifier().verify_selected_header(selector, min_height, it.answer))
+            {
                 latest = proof;
             }
         }
@@ -65,11 +82,11 @@ impl Reader {
 
     /// Runs `read` after a freshness round. With `min_height` it runs `read` at once, and again if the answer
     /// is old and some node proves a later height.
-    pub(super) async fn read_current<T, F: Future<Output = Result<T, ReadError>>>(
+    pub(super) async fn read_current<V, F: Future<Output = Result<V, ReadError>>>(
         &self,
         read: impl Fn() -> F,
-        get_header: impl Fn(&T) -> Option<&Header>,
-    ) -> Result<T, ReadError> {
+        get_header: impl Fn(&V) -> Option<&Header>,
+    ) -> Result<V, ReadError> {
         if self.is_fresh() {
             Box::pin(self.confirm_fresh_height()).await?;
             return read().await;
@@ -109,7 +126,7 @@ impl Reader {
             if next_header.timestamp_us > time_us {
                 return Ok(proof);
             }
-            self.get_connection(node).demote_node();
+            self.get_transport().demote_peer(node);
             liars.push(node);
             if liars.len() >= self.get_attempt_limit() {
                 return Err(self.make_node_error(node, make_mismatch_error()));
@@ -135,30 +152,13 @@ impl Reader {
         excluded_nodes: &[NodeIndex],
     ) -> Result<(NodeIndex, FinalityProof), ReadError> {
         let min_height = self.get_min_height();
-        let judge = |node, reply| {
+        let judge = |node, reply: QueryReply| {
             check_match(!excluded_nodes.contains(&node))?;
-            Ok(Verdict::Accept((node, self.check_finality(selector, min_height, reply)?)))
+            Ok(Verdict::Accept((
+                node,
+                self.get_verifier().verify_selected_header(selector, min_height, reply.answer)?,
+            )))
         };
         self.query_nodes(min_height, Query::Finality(selector), None, judge).await
-    }
-
-    fn check_finality(
-        &self,
-        selector: BlockSelector,
-        min_height: u64,
-        reply: QueryReply,
-    ) -> Result<FinalityProof, NodeError> {
-        let Answer::Finality(mut proof) = reply.answer else { return Err(make_mismatch_error()) };
-        let header = &proof.header;
-        match selector {
-            BlockSelector::Latest => check_min_height(header.height, min_height),
-            BlockSelector::Height(height) => check_match(header.height == height),
-            BlockSelector::Position(position) => {
-                check_match((header.first_position..header.get_end_position()).contains(&position))
-            }
-            BlockSelector::TimeUs(time_us) => check_match(header.timestamp_us <= time_us),
-        }?;
-        self.get_cluster().verify_finality(&mut proof)?;
-        Ok(*proof)
     }
 }

@@ -10,8 +10,7 @@ use attestlog_types::wire::{Answer, Query, QueryReply};
 use attestlog_types::{BlockReceipt, MAX_ENVELOPE_OPERATIONS};
 use tokio::sync::oneshot;
 
-use super::failover::Verdict;
-use super::{Reader, check_match, make_mismatch_error};
+use super::{Reader, Transport, Verdict, check_match, make_mismatch_error};
 use crate::{ReadError, Receipt};
 
 const BATCH_DELAY: Duration = Duration::from_millis(1);
@@ -26,7 +25,7 @@ pub(super) struct EntryRead {
     sender: oneshot::Sender<EntriesResult>,
 }
 
-impl Reader {
+impl<T: Transport> Reader<T> {
     /// Returns `count` entries, at most 8,192, from the final `position`, or those up to the end of its block. Returns `None` if
     /// retention has removed that block everywhere.
     pub async fn read_entries(&self, position: u64, count: usize) -> EntriesResult {
@@ -36,7 +35,7 @@ impl Reader {
         let (count, (sender, receiver)) = (count.min(MAX_ENVELOPE_OPERATIONS), oneshot::channel());
         let read = EntryRead { positions: position..position.saturating_add(count as u64), sender };
         let is_first = {
-            let mut queue = self.entry_queue.lock();
+            let mut queue = self.queues.entries.lock().expect("no holder panics");
             queue.push(read);
             queue.len() == 1
         };
@@ -49,7 +48,7 @@ impl Reader {
 
     async fn flush_entry_queue(self) {
         tokio::time::sleep(BATCH_DELAY).await;
-        let mut reads = std::mem::take(&mut *self.entry_queue.lock());
+        let mut reads = std::mem::take(&mut *self.queues.entries.lock().expect("no holder panics"));
         reads.sort_unstable_by_key(|read| read.positions.start);
         let mut reads = reads.into_iter().peekable();
         while let Some(first) = reads.next() {
@@ -112,7 +111,7 @@ impl Reader {
             let expected_count = remaining_count.min(count).max(1);
             check_match(positions.eq(position..position.saturating_add(expected_count)))?;
             receipt.check_inclusion()?;
-            self.get_cluster().verify_finality(&mut receipt.finality)?;
+            self.get_verifier().verify_finality(&mut receipt.finality)?;
             Ok(Verdict::Accept(Arc::<BlockReceipt>::from(receipt)))
         };
         let query = Query::Entries { position, count: count.try_into().unwrap_or(u32::MAX) };

@@ -5,12 +5,11 @@ use std::time::Duration;
 use attestlog_types::epoch::SignedClaim;
 use attestlog_types::statement::{Claim, Fact, MAX_FACT_BATCH_RECORDS, Statement, Subject};
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
-use attestlog_types::{BatchRecord, Hold, NodeIndex, Signature, TransferId};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use attestlog_types::{BatchRecord, Hold, Signature, TransferId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::failover::Candidates;
-use super::{Reader, check_match, make_mismatch_error};
+use super::statements::collect_quorum;
+use super::{Candidates, Reader, check_match, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// Nodes keep a state for about a second, so an attempt that takes longer starts again at a later height.
@@ -92,30 +91,20 @@ impl Reader {
     async fn collect_signatures(&self, subject: Subject, height: u64) -> Result<Statement, ReadError> {
         let epochs = self.get_epochs();
         let committee = epochs.get_latest();
-        let request_signature = async |node: NodeIndex| {
+        let (epochs, deadline) = (&epochs, Instant::now() + self.timeout);
+        let request_signature = |node| async move {
             let query = Query::Fact { subject, height: Some(height), with_signature: true };
             let reply = self.get_connections().send_query(node, height, query).await?;
             let (claim, signature) = take_claim(reply, subject, height)?;
             let signature =
                 signature.filter(|_| claim.epoch == committee.epoch).ok_or_else(make_mismatch_error)?;
             claim.verify_signature(epochs.select_committee(SignedClaim::State(&claim))?, node, &signature)?;
-            Ok::<_, NodeError>((node, claim, signature))
+            Ok((claim, signature))
         };
-        let mut replies: FuturesUnordered<_> = committee.get_verifiers().map(request_signature).collect();
-        let (mut signed_claims, mut best_stake) = (Vec::new(), 0);
-        while let Some(reply) = replies.next().await {
-            let Ok((node, claim, signature)) = reply else { continue };
-            signed_claims.push((node, claim.clone(), signature));
-            let agreeing = signed_claims.iter().filter(|(_, other, _)| *other == claim);
-            let mut signatures: Vec<_> = agreeing.map(|(node, _, signature)| (*node, *signature)).collect();
-            let stake = signatures.iter().map(|(node, _)| committee.get_stake(*node)).sum();
-            if committee.is_quorum(stake) {
-                signatures.sort_unstable_by_key(|(node, _)| *node);
-                return Ok(Statement { claim, signatures });
-            }
-            best_stake = best_stake.max(stake);
+        match collect_quorum(committee, deadline, request_signature).await {
+            Ok((claim, signatures)) => Ok(Statement { claim, signatures }),
+            Err(stake) => Err(ReadError::NoStatement { stake, total_stake: committee.get_total_stake() }),
         }
-        Err(ReadError::NoStatement { stake: best_stake, total_stake: committee.get_total_stake() })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Decides when a read that has no answer yet asks further nodes, and how many.
+//! Decides when a read that has no answer yet asks further peers, and how many.
 
 use std::time::Duration;
 
@@ -10,9 +10,10 @@ use tokio::time::Instant;
 use super::lookup::MAX_SMALL_LOOKUP_IDS;
 
 /// How long a node may take before it is demoted and another is asked too. Each further hedge waits twice as long.
-pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(50);
+const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for large replies, and for long polls: an idle log still has a block every 200 ms.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
+const SERVER_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// After this many hedges, each asks twice as many nodes, because a third of the stake may be silent. Doubling at once
 /// would add to an overload.
@@ -25,17 +26,23 @@ const QUERIES_PER_REPEAT: u64 = 8;
 const FREE_REPEATS_PER_SECOND: u64 = 20;
 const REPEAT_BURST_US: u64 = 2_000_000;
 
-pub(super) struct HedgeSchedule {
+pub(crate) struct HedgeSchedule {
     pub next_time: Instant,
+    /// A peer that takes this long is demoted.
+    pub overdue_delay: Duration,
     delay: Duration,
     hedge_count: u32,
     /// Whether copies of the reply would fill a slow link.
     is_bulk: bool,
 }
 
+fn is_bulk(query: &Query) -> bool {
+    matches!(query, Query::Blocks { .. } | Query::StateChunk { .. })
+}
+
 impl HedgeSchedule {
     /// `expected_delay` is the measured delay of the first node, if the caller chose it by that.
-    pub fn new(query: &Query, expected_delay: Option<Duration>, now: Instant) -> Self {
+    pub fn for_node(query: &Query, expected_delay: Option<Duration>) -> Self {
         let delay = match (query, expected_delay) {
             (_, Some(delay)) => delay.min(HEDGE_DELAY) * 5 / 4 + PROOF_DURATION,
             (Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. }, _) => {
@@ -44,14 +51,29 @@ impl HedgeSchedule {
             (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS => BULK_HEDGE_DELAY,
             _ => HEDGE_DELAY,
         };
-        let is_bulk = matches!(query, Query::Blocks { .. } | Query::StateChunk { .. });
-        Self { next_time: now + delay, delay, hedge_count: 0, is_bulk }
+        Self::new(query, delay, HEDGE_DELAY)
+    }
+
+    /// A server may be far away, and its copies of a bulk reply may share a slow link.
+    pub fn for_server(query: &Query, timeout: Duration) -> Self {
+        let delay = if is_bulk(query) { timeout / 3 } else { SERVER_HEDGE_DELAY.min(timeout / 4) };
+        Self::new(query, delay, delay)
+    }
+
+    fn new(query: &Query, delay: Duration, overdue_delay: Duration) -> Self {
+        Self {
+            next_time: Instant::now() + delay,
+            overdue_delay,
+            delay,
+            hedge_count: 0,
+            is_bulk: is_bulk(query),
+        }
     }
 
     /// Schedules the next hedge, and returns how many nodes this one asks. The previous one asked `previous_count`.
     pub fn start_hedge(&mut self, previous_count: usize, now: Instant) -> usize {
         self.hedge_count += 1;
-        self.delay = (self.delay * 2).min(MAX_HEDGE_DELAY);
+        self.delay = (self.delay * 2).min(MAX_HEDGE_DELAY.max(self.delay));
         self.next_time = now + self.delay;
         let is_doubled = self.hedge_count > SINGLE_HEDGE_COUNT && !self.is_bulk;
         previous_count.saturating_mul(1 + usize::from(is_doubled))

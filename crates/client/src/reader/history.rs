@@ -7,8 +7,7 @@ use std::ops::Range;
 use attestlog_types::wire::{Answer, BlockSelector, LoggedEntry, Query, QueryReply};
 use attestlog_types::{Header, Role};
 
-use super::failover::Candidates;
-use super::{Reader, check_min_height, make_mismatch_error};
+use super::{Candidates, Reader, check_min_height, make_mismatch_error};
 use crate::ReadError;
 
 /// Entries that name one account, in log order.

@@ -1,17 +1,18 @@
 //! Reads of log entries by id.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, Query, QueryReply};
+use attestlog_types::holdings::LogStart;
+use attestlog_types::wire::{Answer, MAX_LOOKUP_IDS, Query, QueryReply};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, NodeIndex, TransferId};
 use futures_util::stream::{self, SelectAll, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
-use super::failover::{Candidates, Verdict};
-use super::{Reader, check_match, make_mismatch_error};
+use super::{Candidates, ReadRequest, Reader, Transport, Verdict, check_match, make_mismatch_error};
 use crate::outcome::LookupLimits;
-use crate::{LookupResult, NodeError, ReadError, Receipt, UnknownReason};
+use crate::verifier::{IdClaim, Survey, is_same_committee, iter_outcomes};
+use crate::{LookupResult, ReadError, UnknownReason};
 
 /// Up to this many ids go to any node, in one query.
 pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
@@ -38,42 +39,6 @@ fn split_members(mut members: &[Member]) -> impl Iterator<Item = &[Member]> {
         let count = periods.take(MAX_QUERY_PERIODS).map(<[_]>::len).sum::<usize>().min(MAX_LOOKUP_IDS);
         members.split_off(..count).filter(|query| !query.is_empty())
     })
-}
-
-/// What the replies so far say about one id.
-#[derive(Default)]
-struct Evidence {
-    receipt: Option<Receipt>,
-    /// The stake that signed that the id has no outcome and never can.
-    absent_stake: u64,
-    /// The stake that says that the id has no outcome yet.
-    pending_stake: u64,
-    /// Whether any node, with or without stake, searched its log and found no outcome.
-    is_reported_absent: bool,
-    /// The stake that says that retention has removed the id's part of the log.
-    pruned_stake: u64,
-    /// Whether any node, with or without stake, says so.
-    is_reported_pruned: bool,
-    /// The nodes that could not search the id's part of the log, for a reason that may pass.
-    failed_nodes: Vec<NodeIndex>,
-}
-
-/// The replies to one query.
-struct Survey {
-    committee: Arc<Committee>,
-    evidence: HashMap<TransferId, Evidence>,
-    answered_nodes: HashSet<NodeIndex>,
-    statements: Vec<AbsenceStatement>,
-}
-
-impl Survey {
-    fn has_absent_id(&self) -> bool {
-        self.evidence.values().any(|it| it.receipt.is_none() && self.committee.is_blocking(it.absent_stake))
-    }
-
-    fn has_quorum(&self) -> bool {
-        self.committee.is_quorum(self.answered_nodes.iter().map(|node| self.committee.get_stake(*node)).sum())
-    }
 }
 
 /// What a lookup has established so far.
@@ -137,33 +102,24 @@ impl Reader {
             self.find_receipts(&members, results, limits).await?;
             members.retain(|(_, index)| !matches!(results[*index], LookupResult::Found(_)));
         }
-        let (mut queries, mut error) = (Vec::from_iter(split_members(&members)), None);
-        while !queries.is_empty() {
-            let reads = Vec::from_iter(queries.drain(..).map(|members| async move {
-                Ok((members, self.collect_evidence(members.iter().map(|(id, _)| *id), limits).await?))
-            }));
-            let replies: Vec<_> =
-                stream::iter(reads).buffer_unordered(MAX_CONCURRENT_QUERIES).collect().await;
-            let mut surveys = Vec::from_iter(
-                replies.into_iter().filter_map(|reply| reply.map_err(|cause| error = Some(cause)).ok()),
-            );
-            queries = self.limit_timeout(limits).confirm_absences(&mut surveys).await;
-            for (members, survey) in surveys {
-                for (id, index) in members {
-                    results[*index] = self.evaluate_evidence(id, &survey);
-                    if matches!(results[*index], LookupResult::Unconfirmed) {
-                        awaited_nodes.extend(self.list_awaited_nodes(id, &survey));
-                    }
+        let reads = Vec::from_iter(split_members(&members).map(|members| async move {
+            let mut ids = Vec::from_iter(members.iter().map(|(id, _)| *id));
+            ids.dedup();
+            (members, self.collect_evidence(&ids, self.get_min_height(), Candidates::All, limits).await)
+        }));
+        let (mut replies, mut result) =
+            (stream::iter(reads).buffer_unordered(MAX_CONCURRENT_QUERIES), Ok(()));
+        while let Some((members, reply)) = replies.next().await {
+            let Ok(tally) = reply.map_err(|error| result = Err(error)) else { continue };
+            for (id, index) in members {
+                results[*index] = self.evaluate_evidence(id, &tally);
+                if matches!(results[*index], LookupResult::Unconfirmed) {
+                    awaited_nodes.extend(self.list_awaited_nodes(id, &tally));
                 }
             }
         }
         self.check_log_unchanged()?;
-        error.map_or(Ok(()), Err)
-    }
-
-    /// Returns a reader for the next step of a lookup.
-    fn limit_timeout(&self, limits: LookupLimits) -> Self {
-        self.with_timeout(limits.deadline.map_or(self.timeout, |it| self.timeout.min(it - Instant::now())))
+        result
     }
 
     pub async fn lookup_id(&self, id: TransferId) -> Result<LookupResult, ReadError> {
@@ -175,7 +131,16 @@ impl Reader {
         &self,
         ids: &[TransferId],
     ) -> Result<Vec<AbsenceStatement>, ReadError> {
-        Ok(self.collect_evidence(ids.iter().copied(), LookupLimits::default()).await?.statements)
+        let tally = self
+            .collect_evidence(ids, self.get_min_height(), Candidates::All, LookupLimits::default())
+            .await?;
+        Ok(tally
+            .survey
+            .replies
+            .iter()
+            .flat_map(|(_, evidence)| &evidence.statements)
+            .map(|it| AbsenceStatement::clone(it))
+            .collect())
     }
 
     /// Asks one node about each of the sorted `members`, and sets the `results` of those that it has receipts for.
@@ -228,7 +193,8 @@ impl Reader {
         let query = Query::Lookup { ids: members.iter().map(|(id, _)| *id).collect() };
         let judge = |_, reply: QueryReply| {
             let Answer::Lookup(mut answer) = reply.answer else { return Err(make_mismatch_error()) };
-            self.verify_receipts(&mut answer.receipts, members.len())?;
+            check_match(answer.receipts.len() <= members.len())?;
+            self.get_verifier().verify_receipts(&mut answer.receipts)?;
             Ok(Verdict::Accept(answer.receipts))
         };
         match self.query_nodes(self.get_min_height(), query, Some(first_choice), judge).await {
@@ -237,176 +203,125 @@ impl Reader {
         }
     }
 
-    fn verify_receipts(&self, receipts: &mut [BlockReceipt], id_count: usize) -> Result<(), NodeError> {
-        check_match(receipts.len() <= id_count)?;
-        for receipt in receipts {
-            receipt.check_inclusion()?;
-            self.get_cluster().verify_finality(&mut receipt.finality)?;
-        }
-        Ok(())
-    }
-
-    fn is_pruned_everywhere(&self, id: &TransferId, survey: &Survey) -> bool {
-        let (committee, evidence) = (&survey.committee, &survey.evidence[id]);
-        if !evidence.is_reported_pruned || !self.is_confirmed(committee, evidence.pruned_stake) {
-            return false;
-        }
-        let mut lacking_nodes = survey.answered_nodes.clone();
-        lacking_nodes.retain(|node| !evidence.failed_nodes.contains(node));
-        let window_end_us = *self.get_genesis().get_id_window_us(id).end();
-        self.is_lacked_everywhere(committee, &lacking_nodes, |oldest| oldest.timestamp_us > window_end_us)
-    }
-
-    fn list_awaited_nodes(&self, id: &TransferId, survey: &Survey) -> Vec<NodeIndex> {
+    fn list_awaited_nodes(&self, id: &TransferId, tally: &Tally) -> Vec<NodeIndex> {
         let (oldest_headers, window_us) =
             (self.get_cluster().oldest_headers.lock(), self.get_genesis().get_id_window_us(id));
+        let lacking_nodes = tally.list_lacking_peers(id);
         let is_awaited = |node: &NodeIndex| {
-            (!survey.answered_nodes.contains(node) || survey.evidence[id].failed_nodes.contains(node))
+            !lacking_nodes.contains(node)
                 && oldest_headers.get(node).is_none_or(|oldest| oldest.timestamp_us <= *window_us.end())
                 && self.pinned_node.is_none_or(|pinned| pinned == *node)
         };
-        survey.committee.get_nodes().filter(is_awaited).collect()
+        tally.committee.get_nodes().filter(is_awaited).collect()
     }
 
-    fn evaluate_evidence(&self, id: &TransferId, survey: &Survey) -> LookupResult {
-        let (committee, evidence) = (&survey.committee, &survey.evidence[id]);
-        match &evidence.receipt {
-            Some(receipt) => LookupResult::Found(receipt.clone()),
-            None if committee.is_blocking(evidence.absent_stake) => {
-                UnknownReason::for_absent_id(self.get_genesis(), id)
-                    .map_or(LookupResult::Expired, LookupResult::Unknown)
-            }
-            None if self.is_pruned_everywhere(id, survey) => {
+    fn evaluate_evidence(&self, id: &TransferId, tally: &Tally) -> LookupResult {
+        let confirmed = tally.is_committee_confirmed.then_some(&*tally.committee);
+        match tally.survey.find_proven_result(self.get_genesis(), confirmed, id) {
+            Some(result) => result,
+            None if self.is_pruned_everywhere(id, tally) => {
                 LookupResult::Unknown(UnknownReason::HistoryPruned)
             }
-            None if evidence.is_reported_absent
-                && self.is_confirmed(committee, evidence.absent_stake + evidence.pending_stake) =>
-            {
-                LookupResult::Pending
-            }
+            None if self.is_claim_confirmed(id, IdClaim::NoOutcome, tally) => LookupResult::Pending,
             None => LookupResult::Unconfirmed,
         }
     }
+}
 
-    /// An absence is final, and a third of a past epoch's keys can sign one for a reader that knows no later epoch. So
-    /// it counts only after a quorum has answered a freshness round, and is otherwise pending. If that round led to a
-    /// later epoch, removes the surveys with an absence and returns their members.
-    async fn confirm_absences<'a>(&self, surveys: &mut Vec<(&'a [Member], Survey)>) -> Vec<&'a [Member]> {
-        if self.is_fresh() || !surveys.iter().any(|(_, survey)| survey.has_absent_id()) {
-            return Vec::new();
-        }
-        if self.confirm_fresh_height().await.is_ok() {
-            let epoch = self.get_committee().epoch;
-            let outdated =
-                surveys.extract_if(.., |(_, it)| it.committee.epoch != epoch && it.has_absent_id());
-            return outdated.map(|(members, _)| members).collect();
-        }
-        for evidence in surveys.iter_mut().flat_map(|(_, survey)| survey.evidence.values_mut()) {
-            evidence.pending_stake += std::mem::take(&mut evidence.absent_stake);
-        }
-        Vec::new()
+/// The replies to one query, while `committee` was the latest.
+pub(crate) struct Tally {
+    pub committee: Arc<Committee>,
+    pub survey: Survey,
+    /// Whether its statements count.
+    pub is_committee_confirmed: bool,
+}
+
+impl Tally {
+    /// Returns the peers that do not hold the outcome of `id`.
+    fn list_lacking_peers(&self, id: &TransferId) -> HashSet<NodeIndex> {
+        [IdClaim::NoOutcome, IdClaim::Pruned]
+            .into_iter()
+            .flat_map(|it| self.survey.iter_claimants(id, it))
+            .collect()
     }
 
-    async fn collect_evidence(
-        &self,
-        ids: impl Iterator<Item = TransferId>,
-        limits: LookupLimits,
-    ) -> Result<Survey, ReadError> {
-        let ids = Vec::from_iter(ids);
-        loop {
-            let reader = self.limit_timeout(limits);
-            if let Some(survey) = reader.survey_committee(self.get_committee(), &ids, limits).await? {
-                return Ok(survey);
-            }
-        }
-    }
-
-    /// Returns `None` if a later epoch has become known.
-    async fn survey_committee(
-        &self,
-        committee: Arc<Committee>,
-        ids: &[TransferId],
-        limits: LookupLimits,
-    ) -> Result<Option<Survey>, ReadError> {
-        let mut survey = Survey {
-            committee: committee.clone(),
-            evidence: ids.iter().map(|id| (*id, Evidence::default())).collect(),
-            answered_nodes: HashSet::new(),
-            statements: Vec::new(),
-        };
-        let query = Query::Lookup { ids: survey.evidence.keys().copied().collect() };
-        let judge = |node, reply: QueryReply| {
-            let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
-            let statement = answer.absence.clone();
-            self.add_evidence(&committee, node, answer, &mut survey.evidence)?;
-            survey.statements.extend(statement);
-            survey.answered_nodes.insert(node);
-            // Even `pending` needs a blocking set, or one node could hide an outcome.
-            let is_decided = |(id, evidence): (&TransferId, &Evidence)| {
-                evidence.receipt.is_some()
-                    || committee.is_blocking(evidence.absent_stake.max(evidence.pending_stake))
-                    || self.is_pruned_everywhere(id, &survey)
-            };
-            let is_complete =
-                (limits.ends_at_quorum && survey.has_quorum()) || survey.evidence.iter().all(is_decided);
-            Ok(if is_complete { Verdict::Accept(()) } else { Verdict::AskVerifiers })
-        };
-        match self.query_committee(&committee, self.get_min_height(), query, Candidates::All, judge).await {
-            Ok(None) => Ok(None),
-            // One unconfirmed id does not fail the others.
-            Ok(Some(())) | Err(ReadError::Unconfirmed) => Ok(Some(survey)),
-            Err(error) => Err(error),
-        }
-    }
-
-    fn add_evidence(
-        &self,
-        committee: &Committee,
-        node: NodeIndex,
-        mut answer: LookupAnswer,
-        evidence: &mut HashMap<TransferId, Evidence>,
-    ) -> Result<(), NodeError> {
-        self.verify_receipts(&mut answer.receipts, evidence.len())?;
-        for (id, receipt) in iter_outcomes(answer.receipts) {
-            if let Some(evidence) = evidence.get_mut(&id) {
-                evidence.receipt = Some(receipt);
-            }
-        }
-        let mut absent_ids = HashSet::new();
-        if let Some(statement) = answer.absence {
-            // A node may speak only for itself, so that no stake is counted twice.
-            check_match(statement.verifier == node)?;
-            statement.verify(committee)?;
-            absent_ids.extend(statement.ids);
-        }
-        let unavailable_ids: HashSet<_> = answer.unavailable.into_iter().collect();
-        let pruned_ids: HashSet<_> = answer.pruned.into_iter().collect();
-        let stake = committee.get_stake(node);
-        for (id, evidence) in evidence {
-            evidence.is_reported_absent |= !unavailable_ids.contains(id);
-            if absent_ids.contains(id) {
-                evidence.absent_stake += stake;
-            } else if !unavailable_ids.contains(id) {
-                evidence.pending_stake += stake;
-            } else if pruned_ids.contains(id) {
-                evidence.pruned_stake += stake;
-                evidence.is_reported_pruned = true;
-            } else {
-                evidence.failed_nodes.push(node);
-            }
-        }
-        Ok(())
+    fn sum_stake(&self, nodes: impl Iterator<Item = NodeIndex>) -> u64 {
+        nodes.map(|node| self.committee.get_stake(node)).sum()
     }
 }
 
-/// Returns the outcomes in the verified `receipts`, with their ids. One without its adjacent entries is left out,
-/// or a faulty node could hide that a linked group differs.
-pub fn iter_outcomes(receipts: Vec<BlockReceipt>) -> impl Iterator<Item = (TransferId, Receipt)> {
-    let receipts = receipts.into_iter().map(Arc::new).flat_map(|receipt| {
-        let indexes: Vec<_> =
-            (0..receipt.entries.len()).filter(|index| receipt.proves_links(*index)).collect();
-        indexes.into_iter().map(move |index| Receipt::new(receipt.clone(), index))
-    });
-    let outcomes = receipts.filter(|receipt| receipt.get_entry().result.is_outcome());
-    outcomes.map(|receipt| (receipt.get_entry().operation.id, receipt))
+impl<T: Transport> Reader<T> {
+    /// Returns a reader for the next step of a lookup.
+    fn limit_timeout(&self, limits: LookupLimits) -> Self {
+        self.with_timeout(limits.deadline.map_or(self.timeout, |it| self.timeout.min(it - Instant::now())))
+    }
+
+    /// Asks `candidates` about `ids` until each is decided. An undecided id does not fail the others.
+    pub(crate) async fn collect_evidence(
+        &self,
+        ids: &[TransferId],
+        min_height: u64,
+        candidates: Candidates,
+        limits: LookupLimits,
+    ) -> Result<Tally, ReadError> {
+        let query = &Query::Lookup { ids: ids.into() };
+        loop {
+            let reader = self.limit_timeout(limits);
+            reader.ensure_started().await?;
+            reader.check_log_unchanged()?;
+            let committee = &self.get_committee();
+            let mut tally = Tally {
+                committee: committee.clone(),
+                survey: Survey::default(),
+                is_committee_confirmed: false,
+            };
+            let judge = |peer, replies: Vec<_>| {
+                tally.survey.replies.extend(replies.into_iter().map(|evidence| (peer, evidence)));
+                let has_quorum =
+                    || committee.is_quorum(tally.sum_stake(tally.survey.replies.iter().map(|it| it.0)));
+                let is_complete = (limits.ends_at_quorum && has_quorum())
+                    || ids.iter().all(|id| self.is_decided(id, &tally));
+                Ok(if is_complete { Verdict::Accept(()) } else { Verdict::AskVerifiers })
+            };
+            let request = ReadRequest { committee, query, min_height, candidates, timeout: reader.timeout };
+            let send = |peer| self.get_transport().fetch_evidence(peer, min_height, ids);
+            match reader.ask_peers(&request, send, judge).await {
+                Ok(None) => continue,
+                Ok(Some(())) | Err(ReadError::Unconfirmed) => {}
+                Err(error) => return Err(error),
+            }
+            if tally.survey.replies.iter().any(|(_, evidence)| !evidence.statements.is_empty()) {
+                match self.limit_timeout(limits).confirm_committee().await {
+                    Ok(confirmed) if !is_same_committee(&confirmed, committee) => continue,
+                    result => tally.is_committee_confirmed = result.is_ok(),
+                }
+            }
+            return Ok(tally);
+        }
+    }
+
+    /// Even `pending` needs a blocking set, or one node could hide an outcome.
+    fn is_decided(&self, id: &TransferId, tally: &Tally) -> bool {
+        let is_pending = || {
+            let signers = Vec::from_iter(
+                tally.survey.list_statements(&tally.committee, id).iter().map(|it| it.verifier),
+            );
+            let claimants = tally.survey.iter_claimants(id, IdClaim::NoOutcome);
+            tally.committee.is_blocking(tally.sum_stake(claimants.filter(|node| !signers.contains(node))))
+        };
+        tally.survey.find_proven_result(self.get_genesis(), Some(&tally.committee), id).is_some()
+            || (T::IS_AUTHENTICATED && (is_pending() || self.is_pruned_everywhere(id, tally)))
+    }
+
+    fn is_claim_confirmed(&self, id: &TransferId, claim: IdClaim, tally: &Tally) -> bool {
+        let mut claimants = tally.survey.iter_claimants(id, claim).peekable();
+        claimants.peek().is_some() && self.is_confirmed(&tally.committee, tally.sum_stake(claimants))
+    }
+
+    fn is_pruned_everywhere(&self, id: &TransferId, tally: &Tally) -> bool {
+        let window_end_us = *self.get_genesis().get_id_window_us(id).end();
+        let is_after_id = |oldest: &LogStart| oldest.timestamp_us > window_end_us;
+        self.is_claim_confirmed(id, IdClaim::Pruned, tally)
+            && self.is_lacked_everywhere(&tally.committee, &tally.list_lacking_peers(id), is_after_id)
+    }
 }

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use attestlog_types::wire::{Answer, Query, QueryReply};
 use attestlog_types::{AccountMultiproof, FinalityProof, NodeIndex};
 
-use super::failover::Verdict;
-use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use super::{Reader, Transport, Verdict, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// One node's verified answer to `Query::Accounts`.
@@ -58,20 +57,22 @@ impl Reader {
         };
         check_min_height(finality.header.height, min_height)?;
         check_match(proof.as_ref().is_none_or(|proof| proof.slots.len() <= requested_ids.len()))?;
-        self.get_cluster().verify_finality(&mut finality)?;
+        self.get_verifier().verify_finality(&mut finality)?;
         let accounts = proof.clone().map(|proof| proof.check_inclusion(&finality.header)).transpose()?;
         let proven_ids =
             BTreeSet::from_iter(accounts.iter().flat_map(|it| it.iter_accounts()).map(|account| account.id));
         check_match(proven_ids.is_subset(requested_ids))?;
         Ok(AccountsProof { proof, finality: *finality, proven_ids })
     }
+}
 
+impl<T: Transport> Reader<T> {
     /// Returns the header at `height`, linked to the boundary of its epoch.
     pub async fn read_boundary_link(&self, height: u64) -> Result<FinalityProof, ReadError> {
         let judge = |_, reply: QueryReply| {
             let Answer::Finality(mut link) = reply.answer else { return Err(make_mismatch_error()) };
             check_match(link.header.height == height && link.get_certified_header().is_boundary())?;
-            self.get_cluster().verify_finality(&mut link)?;
+            self.get_verifier().verify_finality(&mut link)?;
             Ok(Verdict::Accept(*link))
         };
         self.query_nodes(self.get_min_height(), Query::BoundaryLink { height }, None, judge).await

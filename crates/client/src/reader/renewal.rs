@@ -1,22 +1,19 @@
 //! Collects the signatures of a current quorum on an old header.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::renewal::{AncestorProof, Renewal, RenewedHeader};
-use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
-use attestlog_types::{Committee, Header, NodeIndex};
-use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep, timeout_at};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
+use attestlog_types::{Committee, Header};
+use tokio::time::Instant;
 
-use super::failover::Verdict;
-use super::{Reader, check_match, make_mismatch_error};
-use crate::{NodeError, ReadError};
+use super::statements::collect_quorum;
+use super::{Reader, Verdict, check_match, make_mismatch_error};
+use crate::ReadError;
 
 /// They span 16 million blocks of format 1, and take 28 MB with a quorum of 21 verifiers.
 const MAX_CACHED_HEADERS: usize = 1 << 14;
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Headers of format 1 have no skip links, so verifiers that have pruned one reach it through a renewal of every
 /// 1,024th header above it. Later calls, and the retry of a cancelled one, start from those.
@@ -33,7 +30,10 @@ impl RenewalCache {
     fn find_anchor(&self, epochs: &EpochChain, height: u64, boundary: Header) -> (Header, Option<Renewal>) {
         let headers = self.headers.lock();
         let mut candidates = headers.range(height..=boundary.height).map(|(_, renewed)| renewed);
-        let current = candidates.find(|it| epochs.check_current_keys(it.renewal.epoch).is_ok());
+        let current = candidates.find(|it| {
+            it.renewal.incarnation == epochs.get_incarnation()
+                && epochs.check_current_keys(it.renewal.epoch).is_ok()
+        });
         current.map_or((boundary, None), |it| (it.header, Some(it.renewal.clone())))
     }
 
@@ -58,7 +58,7 @@ impl Reader {
                 // Verifiers of a later epoch sign another digest.
                 self.without_rounds().read_finality(BlockSelector::Latest).await.ok();
             }
-            if self.get_committee().epoch == epochs.get_latest().epoch {
+            if self.get_verifier().is_current(epochs.get_latest()) {
                 let renewed = result?;
                 epochs.check_checkpoint_reached().map_err(ReadError::CheckpointNotReached)?;
                 return Ok(renewed);
@@ -67,7 +67,7 @@ impl Reader {
     }
 
     async fn renew_in_epoch(&self, epochs: &EpochChain, height: u64) -> Result<RenewedHeader, ReadError> {
-        let (committee, cache) = (epochs.get_latest(), &self.shared.renewal_cache);
+        let (committee, cache) = (epochs.get_latest(), &self.get_transport().renewal_cache);
         let error = match self.collect_renewal(committee, height, None).await {
             Ok(renewed) => return Ok(renewed),
             Err(error) => error,
@@ -109,21 +109,6 @@ impl Reader {
         }))
     }
 
-    /// Repeats `query` while `node` is overloaded. It has no timeout.
-    pub(super) async fn send_query_until_admitted(
-        &self,
-        node: NodeIndex,
-        min_height: u64,
-        query: Query,
-    ) -> Result<QueryReply, NodeError> {
-        loop {
-            match self.get_connections().send_query(node, min_height, query.clone()).await {
-                Err(NodeError::Query(QueryError::Overloaded)) => sleep(OVERLOAD_RETRY_DELAY).await,
-                result => return result,
-            }
-        }
-    }
-
     async fn collect_renewal(
         &self,
         committee: &Committee,
@@ -134,34 +119,19 @@ impl Reader {
         let deadline = Instant::now() + if proof.is_some() { self.timeout } else { self.timeout / 4 };
         // A verifier has switched to its new key once the epoch has a final block.
         let min_height = committee.get_base_header().height + 1;
-        let request_signature = async |node: NodeIndex| {
+        let proof = &proof;
+        let request_signature = |node| async move {
             let query = Query::RenewalSignature { height, proof: proof.clone() };
-            let reply = self.send_query_until_admitted(node, min_height, query).await?;
+            let reply = self.get_connections().send_query_until_admitted(node, min_height, query).await?;
             let Answer::RenewalSignature { header, signature } = reply.answer else {
                 return Err(make_mismatch_error());
             };
             check_match(header.height == height)?;
             Renewal::verify_signature(committee, node, &header, &signature)?;
-            Ok::<_, NodeError>((*header, signature))
+            Ok((*header, signature))
         };
-        let mut replies: FuturesUnordered<_> =
-            committee.get_verifiers().map(async |node| (node, request_signature(node).await)).collect();
-        let mut tallies = BTreeMap::new();
-        let (mut best_stake, mut pending_stake) = (0, committee.get_total_stake());
-        while committee.is_quorum(best_stake + pending_stake)
-            && let Ok(Some((node, reply))) = timeout_at(deadline, replies.next()).await
-        {
-            pending_stake -= committee.get_stake(node);
-            let Ok((header, signature)) = reply else { continue };
-            let (stake, signatures) = tallies.entry(header.compute_hash()).or_insert((0, BTreeMap::new()));
-            *stake += committee.get_stake(node);
-            signatures.insert(node, signature);
-            if committee.is_quorum(*stake) {
-                let signatures = std::mem::take(signatures).into_iter().collect();
-                return Ok(RenewedHeader { header, renewal: Renewal { epoch: committee.epoch, signatures } });
-            }
-            best_stake = best_stake.max(*stake);
-        }
-        Err(ReadError::NoRenewal { height })
+        let result = collect_quorum(committee, deadline, request_signature).await;
+        let (header, signatures) = result.map_err(|_| ReadError::NoRenewal { height })?;
+        Ok(RenewedHeader { header, renewal: Renewal::new(committee, signatures) })
     }
 }

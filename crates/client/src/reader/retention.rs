@@ -10,9 +10,8 @@ use attestlog_types::{Committee, NodeIndex};
 use futures_util::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::connection::NodeConnection;
 use super::{Reader, make_mismatch_error};
-use crate::{NodeError, ReadError};
+use crate::ReadError;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL_PER_NODE: Duration = Duration::from_millis(100);
@@ -42,16 +41,6 @@ fn find_reported_start(
         first_position: find_supported_value(|start| start.first_position)?,
         timestamp_us: find_supported_value(|start| start.timestamp_us)?,
     })
-}
-
-impl NodeConnection {
-    /// Returns the node's unverified holdings.
-    pub(super) async fn query_holdings(&self) -> Result<Holdings, NodeError> {
-        let Answer::Holdings(holdings) = self.send_request(0, Query::Holdings).await?.answer else {
-            return Err(make_mismatch_error());
-        };
-        Some(*holdings).filter(Holdings::is_well_formed).ok_or_else(make_mismatch_error)
-    }
 }
 
 impl Reader {
@@ -84,15 +73,15 @@ impl Reader {
 
     /// Returns which blocks `node` says that it holds, **unverified**.
     pub async fn read_holdings(&self, node: NodeIndex) -> Result<Holdings, ReadError> {
-        let result = timeout(self.timeout, self.get_connection(node).query_holdings()).await;
-        result
-            .map_err(|_| ReadError::Timeout(self.timeout))?
-            .map_err(|error| self.make_node_error(node, error))
+        match self.query_node(node, Query::Holdings).await?.answer {
+            Answer::Holdings(holdings) if holdings.is_well_formed() => Ok(*holdings),
+            _ => Err(self.make_node_error(node, make_mismatch_error())),
+        }
     }
 
     /// The start needs no proof: a node can disclaim only its own blocks with it. Returns what it reports of its peers.
-    async fn poll_log_start(&self, node: NodeIndex) -> Result<PeerLogStarts, NodeError> {
-        let holdings = self.get_connection(node).query_holdings().await?;
+    async fn poll_log_start(&self, node: NodeIndex) -> Result<PeerLogStarts, ReadError> {
+        let holdings = self.read_holdings(node).await?;
         let mut headers = self.get_cluster().oldest_headers.lock();
         // `held_ranges` also omits blocks that await a repair, so it does not show where the log begins.
         match holdings.log_start {
@@ -100,21 +89,6 @@ impl Reader {
             None => headers.remove(&node),
         };
         Ok(holdings.peer_log_starts.into_iter().collect())
-    }
-
-    /// Returns whether no node can hold some data: a quorum is among `lacking_nodes`, and the oldest block of each other
-    /// node satisfies `is_after_data`.
-    pub(super) fn is_lacked_everywhere(
-        &self,
-        committee: &Committee,
-        lacking_nodes: &HashSet<NodeIndex>,
-        is_after_data: impl Fn(&LogStart) -> bool,
-    ) -> bool {
-        let headers = self.get_cluster().oldest_headers.lock();
-        let lacks_data =
-            |node| lacking_nodes.contains(&node) || headers.get(&node).is_some_and(&is_after_data);
-        let stake = lacking_nodes.iter().map(|node| committee.get_stake(*node)).sum();
-        self.pinned_node.is_some() || (committee.is_quorum(stake) && committee.get_nodes().all(lacks_data))
     }
 }
 

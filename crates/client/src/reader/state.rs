@@ -4,8 +4,7 @@ use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::wire::{Answer, Query, QueryReply};
 use attestlog_types::{FinalityProof, NodeIndex, PublicKey, Signer, SignerIndex};
 
-use super::failover::{Candidates, Verdict};
-use super::{Reader, check_match, check_min_height, make_mismatch_error};
+use super::{Candidates, Reader, Transport, Verdict, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// A manifest that matches the state root of `finality.header`.
@@ -36,7 +35,9 @@ impl Reader {
         )
         .await
     }
+}
 
+impl<T: Transport> Reader<T> {
     /// Returns the manifest of the state at a recent `height`, or at a node's head.
     pub async fn read_manifest(&self, height: Option<u64>) -> Result<VerifiedManifest, ReadError> {
         let read = || self.query_manifest(height);
@@ -59,7 +60,7 @@ impl Reader {
             if !manifest.matches_state_root(&finality.header.state_root) {
                 return Err(NodeError::InvalidReply("the manifest does not match state_root".into()));
             }
-            self.get_cluster().verify_finality(&mut finality)?;
+            self.get_verifier().verify_finality(&mut finality)?;
             Ok(Verdict::Accept(VerifiedManifest { manifest, finality: *finality, node }))
         };
         self.query_nodes(min_height, Query::StateManifest { height }, None, judge).await

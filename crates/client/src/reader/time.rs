@@ -10,7 +10,9 @@ use attestlog_types::{Committee, Operation};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Reader, Shared};
+use super::{NodeTransport, Reader};
+
+type Shared = super::Shared<NodeTransport>;
 
 /// Also the largest error of an estimate, since a reply may have been made at any time during its round.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,13 +31,7 @@ impl Reader {
             let measurement_time = self.shared.measure_time().await;
             tokio::spawn(follow_time(Arc::downgrade(&self.shared), measurement_time));
         };
-        self.shared.clock_start.get_or_init(start_following).await;
-    }
-
-    /// Returns the cluster's time in microseconds since the Unix epoch, or the wall clock until a quorum has
-    /// answered [`synchronize_clock`](Self::synchronize_clock).
-    pub fn get_time_us(&self) -> u64 {
-        self.shared.clock.get_time_us()
+        self.get_transport().time_follower.start.get_or_init(start_following).await;
     }
 
     /// Like [`get_time_us`](Self::get_time_us), but `None` until a quorum has answered.
@@ -64,8 +60,15 @@ impl Reader {
     }
 }
 
+#[derive(Default)]
+pub(super) struct TimeFollower {
+    /// Set once a task keeps the reader's clock current.
+    start: tokio::sync::OnceCell<()>,
+    wall_clock_step: parking_lot::Mutex<WallClockStep>,
+}
+
 /// The latest step of this machine's wall clock.
-pub(super) struct WallClockStep {
+struct WallClockStep {
     wall_offset_us: i64,
     time: Option<Instant>,
 }
@@ -89,9 +92,9 @@ async fn follow_time(shared: Weak<Shared>, mut measurement_time: Option<Instant>
 impl Shared {
     /// Whether a step was detected within `STEP_TIMEOUT`. It can also mean that this machine was paused.
     fn has_wall_clock_stepped(&self) -> bool {
-        let tolerance_us = get_tolerance_us(&self.cluster.get_committee());
+        let tolerance_us = get_tolerance_us(&self.verifier.get_committee());
         let (mut step, wall_offset_us) =
-            (self.wall_clock_step.lock(), MachineTime::read().get_wall_offset_us());
+            (self.transport.time_follower.wall_clock_step.lock(), MachineTime::read().get_wall_offset_us());
         if (wall_offset_us - step.wall_offset_us).abs() > tolerance_us {
             *step = WallClockStep { wall_offset_us, time: Some(Instant::now()) };
         }
@@ -100,15 +103,15 @@ impl Shared {
 
     /// A block from the future means that the cluster's time has stepped or that this machine was paused.
     fn is_outdated(&self, measurement_time: Instant) -> bool {
-        let committee = self.cluster.get_committee();
+        let committee = self.verifier.get_committee();
         let max_timestamp_us = self.clock.get_time_us() + 2_000 * u64::from(committee.max_clock_skew_ms);
         measurement_time.elapsed() >= ROUND_INTERVAL
-            || self.cluster.get_latest_finality().is_some_and(|it| it.header.timestamp_us > max_timestamp_us)
+            || self.verifier.get_head().is_some_and(|it| it.header.timestamp_us > max_timestamp_us)
     }
 
     /// Keeps the previous estimate, and returns `None`, if no quorum answers.
     async fn measure_time(&self) -> Option<Instant> {
-        let committee = self.cluster.get_epochs().select_committee(SignedClaim::Undated).ok()?.clone();
+        let committee = self.verifier.get_epochs().select_committee(SignedClaim::Undated).ok()?.clone();
         let samples = timeout(ROUND_TIMEOUT, self.collect_time_samples(&committee)).await.ok()??;
         let median = samples.find_median(&committee, Tie::Later)?;
         let wall_offset_us = MachineTime::read().get_wall_offset_us();
@@ -119,7 +122,7 @@ impl Shared {
     async fn collect_time_samples(&self, committee: &Committee) -> Option<Samples> {
         let sent_us = MachineTime::read_boot_us();
         let query_verifier = |verifier| async move {
-            (verifier, self.connections.send_query(verifier, 0, Query::Status).await)
+            (verifier, self.transport.connections.send_query(verifier, 0, Query::Status).await)
         };
         let mut queries: FuturesUnordered<_> = committee.get_verifiers().map(query_verifier).collect();
         let mut samples = Samples::default();

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use attestlog_network::{ClientConnection, FrameReader, FrameSender};
 use attestlog_types::NodeIndex;
-use attestlog_types::wire::{
-    Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, ServerMessage, encode_frame,
-};
+use attestlog_types::wire::ServerMessage;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +14,7 @@ use super::event::{Event, EventDecoder};
 use super::round_trip::RoundTripMeter;
 use super::trace::ReplyTrace;
 use crate::NodeError;
-use crate::cluster::{Cluster, create_header_query, read_message};
+use crate::cluster::{Cluster, read_message};
 use crate::reader::Connections;
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -30,13 +28,6 @@ pub(super) enum ConnectionEvent {
     /// Also sent when connecting fails.
     Disconnected(NodeError),
     Message(Event),
-}
-
-/// The latest events of each kind that arrived before the connection was checked.
-#[derive(Default)]
-struct Announcements {
-    availability: Option<Event>,
-    credit: Option<Event>,
 }
 
 pub(super) struct SequencerConnection {
@@ -88,46 +79,11 @@ impl SequencerConnection {
     }
 
     async fn serve_connection(&self, connection: &mut ClientConnection) -> Result<Infallible, NodeError> {
-        let mut announcements = Announcements::default();
-        self.check_log(connection, &mut announcements).await?;
         self.send_event(ConnectionEvent::Connected(connection.sender.clone())).await;
-        for event in [announcements.credit, announcements.availability].into_iter().flatten() {
-            self.send_event(ConnectionEvent::Message(event)).await;
-        }
         let meter = RoundTripMeter::default();
         tokio::select! {
             result = self.forward_messages(&mut connection.reader, &meter) => result,
             never = meter.send_pings(&connection.sender) => Ok(never),
-        }
-    }
-
-    /// Waits until the sequencer's log holds the latest verified header, so that no envelope goes to a log that
-    /// has been restored without it.
-    async fn check_log(
-        &self,
-        connection: &mut ClientConnection,
-        announcements: &mut Announcements,
-    ) -> Result<(), NodeError> {
-        let Some(known) = self.cluster.get_latest_finality().map(|proof| proof.header) else { return Ok(()) };
-        loop {
-            let reply =
-                self.run_query(connection, known.height, create_header_query(&known), announcements).await;
-            match self.cluster.check_header_reply(&known, reply) {
-                // The head of a restored log is lower than `known`, and newer.
-                Err(NodeError::Query(QueryError::HeightNotReached { .. })) => {
-                    let query = Query::Finality(BlockSelector::Latest);
-                    let reply = self.run_query(connection, 0, query, announcements).await?;
-                    if let Answer::Finality(mut proof) = reply.answer
-                        && proof.header.height < known.height
-                        && proof.header.epoch == self.cluster.get_epoch()
-                    {
-                        self.cluster.verify_finality(&mut proof)?;
-                    }
-                }
-                Err(NodeError::Query(_)) => {}
-                result => return result,
-            }
-            sleep(MIN_RECONNECT_DELAY).await;
         }
     }
 
@@ -172,32 +128,5 @@ impl SequencerConnection {
     async fn send_event(&self, event: ConnectionEvent) {
         // The receiver is dropped only together with this task.
         let _ = self.events.send((self.index, event)).await;
-    }
-
-    /// Runs `query` on a connection that carries no envelopes yet.
-    async fn run_query(
-        &self,
-        connection: &mut ClientConnection,
-        min_height: u64,
-        query: Query,
-        announcements: &mut Announcements,
-    ) -> Result<QueryReply, NodeError> {
-        let frame = encode_frame(&ClientRequest::Query { request_id: 0, min_height, query });
-        connection.sender.send(frame).map_err(|error| NodeError::Unreachable(error.to_string()))?;
-        loop {
-            match read_message(&mut connection.reader).await? {
-                ServerMessage::Reply { reply, .. } => return Ok(*reply?),
-                ServerMessage::Epoch(proof) => self.cluster.handle_epoch_notice(self.node, proof).await?,
-                ServerMessage::Availability(availability) => {
-                    announcements.availability = Some(Event::Availability(availability))
-                }
-                ServerMessage::Credit(credit) => announcements.credit = Some(Event::Credit(credit)),
-                _ => {
-                    return Err(NodeError::InvalidReply(
-                        "the sequencer answered an envelope that was not sent".into(),
-                    ));
-                }
-            }
-        }
     }
 }

@@ -61,7 +61,6 @@ async fn query_names_the_latest_verified_block_unless_min_height_is_above_it() {
     let get_last_known_block = || queries.lock().last().unwrap().clone();
     let get_block = |height| Box::new(cluster.lock_chain().prove_finality(height).certificate.unwrap());
 
-    assert_eq!((read_balances(&reader, [1]).await, get_last_known_block()), (vec![Some(999_995)], None));
     assert_eq!(read_balances(&reader, [1]).await, [Some(999_995)]);
     assert_eq!(get_last_known_block(), Some(get_block(2)));
 

@@ -6,8 +6,8 @@ use attestlog_client::get_unix_time_us;
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::account_denial::AccountDenial;
 use attestlog_types::epoch::testing::TestKeys;
-use attestlog_types::epoch::{EpochChain, EpochConfig, EpochConfirmation, EpochProof, HeaderPath};
-use attestlog_types::freshness_proof::{CommitStatement, FreshBound};
+use attestlog_types::epoch::{ChainLink, EpochChain, EpochConfig, EpochConfirmation, EpochProof, HeaderPath};
+use attestlog_types::freshness_proof::{CommitStatement, FreshBound, FreshnessProof};
 use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::renewal::Renewal;
 use attestlog_types::state::generate_accounts;
@@ -17,8 +17,8 @@ use attestlog_types::wire::{
     Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
 };
 use attestlog_types::{
-    AbsenceStatement, AccountMultiproof, Block, BlockReceipt, Entry, Envelope, FinalityProof, NodeIndex,
-    RangeReceipt, Signature, TransferId,
+    AbsenceStatement, AccountMultiproof, Block, BlockReceipt, Committee, Entry, Envelope, FinalityProof,
+    NodeIndex, RangeReceipt, Signature, TransferId,
 };
 
 const BLOCKS_PER_REPLY: usize = 2;
@@ -33,6 +33,8 @@ pub struct Chain {
     pub blocks: Vec<Block>,
     /// Those of each block.
     envelopes: Vec<Vec<Envelope>>,
+    /// The one that has certified each block.
+    committees: Vec<Arc<Committee>>,
 }
 
 impl Chain {
@@ -51,15 +53,35 @@ impl Chain {
             ledger,
             blocks: Vec::new(),
             envelopes: Vec::new(),
+            committees: Vec::new(),
         }
     }
 
     pub fn copy_log(&self) -> Self {
-        let mut copy = Self { epochs: self.epochs.clone(), ..Self::from_genesis(self.keys.clone()) };
-        for (block, envelopes) in self.blocks.iter().zip(&self.envelopes) {
+        self.copy_prefix(self.get_height())
+    }
+
+    /// Returns the log as a backup at `height` holds it.
+    pub fn copy_prefix(&self, height: u64) -> Self {
+        let mut copy = Self::from_genesis(self.keys.clone());
+        for (block, envelopes) in self.blocks.iter().zip(&self.envelopes).take(height as usize) {
             copy.append_block_at(block.get_header().timestamp_us, envelopes);
         }
+        copy.committees = self.committees[..height as usize].into();
+        let is_held = |link: &ChainLink| match link {
+            ChainLink::Epoch(proof) => proof.boundary.height <= height,
+            ChainLink::Recovery(proof) => proof.proposal.base.height < height || height == self.get_height(),
+        };
+        copy.epochs.append_links(self.epochs.get_links(0).into_iter().take_while(is_held)).unwrap();
         copy
+    }
+
+    /// Starts a new incarnation above the last block.
+    pub fn recover_log(&mut self) {
+        let base = *self.blocks.last().unwrap().get_header();
+        let start_us = get_unix_time_us().max(base.timestamp_us + 1);
+        let proof = TestKeys::new(&self.keys).prove_recovery(&self.epochs, base, Vec::new(), start_us);
+        self.epochs.append_link(proof).unwrap();
     }
 
     pub fn get_height(&self) -> u64 {
@@ -80,6 +102,7 @@ impl Chain {
         );
         self.blocks.push(block.unwrap());
         self.envelopes.push(envelopes.into());
+        self.committees.push(self.epochs.get_latest().clone());
         self.ledger.finalize(self.get_height());
     }
 
@@ -134,9 +157,10 @@ impl Chain {
 
     pub fn prove_finality(&self, height: u64) -> Box<FinalityProof> {
         let header = *self.blocks[height as usize - 1].get_header();
-        let certificate = Some(match self.epochs.get_committee(header.epoch).filter(|it| it.epoch > 0) {
-            Some(committee) => TestKeys::new(&self.keys).certify_header(committee, &header),
-            None => self.keys.certify_header(&header),
+        let committee = &self.committees[height as usize - 1];
+        let certificate = Some(match committee.epoch > 0 || !committee.get_incarnation().is_initial() {
+            true => TestKeys::new(&self.keys).certify_header(committee, &header),
+            false => self.keys.certify_header(&header),
         });
         Box::new(FinalityProof { header, descendants: Vec::new(), certificate })
     }
@@ -232,6 +256,23 @@ impl Chain {
                 challenge,
                 FreshBound::new(height, self.blocks[height as usize - 1].get_header()),
             )),
+            Query::FreshHead { nonce } => {
+                let (head, challenge) =
+                    (self.prove_finality(height), FreshnessProof::compute_challenge(&[nonce]));
+                let sign = |verifier| {
+                    let key = &self.keys.node_keys[usize::from(verifier)];
+                    CommitStatement::sign(
+                        committee,
+                        verifier,
+                        key,
+                        &challenge,
+                        FreshBound::new(height, &head.header),
+                    )
+                };
+                let statements = committee.get_verifiers().map(sign).collect();
+                let round = FreshnessProof { epoch: committee.epoch, nonces: vec![nonce], statements };
+                Answer::FreshHead { round, head }
+            }
             Query::HeaderConfirmations { height } => {
                 let header = self.prove_finality(height).header;
                 let confirmation =
@@ -299,7 +340,7 @@ impl Chain {
                 });
                 Answer::AccountHistory { entries, next_position: None }
             }
-            Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_proof_page(from_epoch)),
+            Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_link_page(from_epoch)),
             Query::RenewalSignature { height, ref proof } => {
                 let header = match proof {
                     Some(proof) => proof

@@ -12,8 +12,9 @@ use attestlog_types::wire::{
     Availability, BlockSelector, ClientRequest, Query, QueryError, QueryReply, Scopes, ServerMessage,
     encode_frame,
 };
-use attestlog_types::{Envelope, GenesisNode, NodeIndex, Operation, Role, TransferId};
+use attestlog_types::{Envelope, GenesisNode, IncarnationId, NodeIndex, Operation, Role, TransferId};
 use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::chain::Chain;
 
@@ -32,6 +33,8 @@ pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_HEAD_AGE_US: u64 = 4_000_000;
 
 type SubmitHandler = Box<dyn FnMut(&mut Chain, u64, Envelope) -> Vec<ServerMessage> + Send>;
+/// Takes the incarnation of later handshakes, and drops the reply sender once the node listens again.
+type RestartSender = mpsc::UnboundedSender<(IncarnationId, oneshot::Sender<()>)>;
 /// `None` means no reply.
 pub type MockReply = Option<Result<QueryReply, QueryError>>;
 type QueryHandler = Box<dyn FnMut(&Chain, NodeIndex, &Query) -> MockReply + Send>;
@@ -65,6 +68,7 @@ pub struct MockCluster {
     pub keys: Arc<TestCluster>,
     pub addresses: Addresses,
     state: Arc<Mutex<State>>,
+    restart_senders: Vec<RestartSender>,
 }
 
 impl MockCluster {
@@ -93,13 +97,14 @@ impl MockCluster {
             nodes: nodes.collect(),
             is_running: false,
         }));
-        let mut addresses = Addresses::default();
+        let (mut addresses, mut restart_senders) = (Addresses::default(), Vec::new());
         for node in keys.committee.get_nodes() {
-            let client = start_listener(&keys, node, state.clone());
+            let (client, restart_sender) = start_listener(&keys, node, state.clone());
+            restart_senders.push(restart_sender);
             let node_addresses = NodeAddresses { client, peer: String::new(), http: String::new() };
             addresses.nodes.insert(keys.committee.get_node(node).name.clone(), node_addresses);
         }
-        Self { keys, addresses, state }
+        Self { keys, addresses, state, restart_senders }
     }
 
     pub fn create_reader(&self) -> Reader {
@@ -181,6 +186,18 @@ impl MockCluster {
         node.senders.drain(..).for_each(|sender| sender.close());
     }
 
+    /// Replaces the log by `chain`, and restarts `nodes` in its incarnation.
+    pub async fn restart_with_log(&self, chain: Chain, nodes: impl Iterator<Item = NodeIndex> + Clone) {
+        for node in nodes.clone() {
+            let (reply, receiver) = oneshot::channel();
+            self.restart_senders[usize::from(node)].send((chain.epochs.get_incarnation(), reply)).unwrap();
+            receiver.await.unwrap_err();
+        }
+        *self.lock_chain() = chain;
+        nodes.for_each(|node| self.restart_node(node));
+        self.set_accepting(FIRST_SEQUENCER, true);
+    }
+
     pub fn get_submit_count(&self, node: NodeIndex) -> usize {
         self.lock_node(node).submit_count
     }
@@ -192,19 +209,48 @@ impl MockCluster {
     }
 }
 
-fn start_listener(keys: &TestCluster, node: NodeIndex, state: Arc<Mutex<State>>) -> String {
+/// Returns the node's address, and the sender that restarts it.
+fn start_listener(
+    keys: &Arc<TestCluster>,
+    node: NodeIndex,
+    state: Arc<Mutex<State>>,
+) -> (String, RestartSender) {
     let expected = Credential::TokenKey(derive_token_key(TOKEN).get_public_key());
     let authorize = Arc::new(move |credential: &Credential| (*credential == expected).then_some(Scopes::ALL));
-    let (key, cluster_id) = (&keys.node_keys[usize::from(node)], keys.genesis.get_cluster_id());
-    let mut listener =
-        ClientListener::bind("127.0.0.1:0", key, cluster_id, authorize, ClientLimits::default()).unwrap();
-    let address = listener.get_local_address().to_string();
+    let (key, cluster_id) = (keys.node_keys[usize::from(node)].clone(), keys.genesis.get_cluster_id());
+    let bind = move |address: &str, incarnation| {
+        ClientListener::bind(
+            address,
+            &key,
+            cluster_id,
+            incarnation,
+            authorize.clone(),
+            ClientLimits::default(),
+        )
+    };
+    let mut listener = bind("127.0.0.1:0", IncarnationId::INITIAL).unwrap();
+    let (address, (sender, mut restarts)) =
+        (listener.get_local_address().to_string(), mpsc::unbounded_channel());
+    let result: (_, RestartSender) = (address.clone(), sender);
     tokio::spawn(async move {
-        while let Some(connection) = listener.accept().await {
-            tokio::spawn(serve_connection(node, connection, state.clone()));
+        loop {
+            tokio::select! {
+                Some(connection) = listener.accept() => drop(tokio::spawn(serve_connection(node, connection, state.clone()))),
+                Some((incarnation, _reply)) = restarts.recv() => {
+                    drop(listener);
+                    let mut result = None;
+                    wait_until(|| {
+                        result = bind(&address, incarnation).ok();
+                        result.is_some()
+                    })
+                    .await;
+                    listener = result.unwrap();
+                }
+                else => return,
+            }
         }
     });
-    address
+    result
 }
 
 async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, state: Arc<Mutex<State>>) {

@@ -90,13 +90,18 @@ async fn one_honest_verifier_in_the_quorum_exposes_a_final_block() {
 async fn read_without_a_quorum_fails_and_min_height_still_answers() {
     for reply in [None, Some(Err(QueryError::NotReady))] {
         let cluster = MockCluster::start();
-        cluster.set_query_handler([4], move |_, _, _| reply.clone());
         let reader = cluster.create_reader();
+        reader.confirm_fresh_height().await.unwrap();
+        cluster.set_query_handler([4], move |_, _, _| reply.clone());
         let error = read_balance(&reader.with_timeout(SHORT_TIMEOUT)).await.unwrap_err();
         assert!(matches!(error, ReadError::NotFresh(FreshnessError::NoQuorum { .. })), "{error}");
         assert!(error.to_string().contains("min_height=0 still answers"), "{error}");
-        assert_eq!(read_balance(&reader.with_min_height(0)).await, Ok(1_000_000));
         assert_eq!(reader.read_finality(BlockSelector::Height(1)).await.unwrap().header.height, 1);
+        // A new reader cannot know whether a recovery has replaced that block.
+        let new_reader = cluster.create_reader();
+        let result = new_reader.with_timeout(SHORT_TIMEOUT).read_finality(BlockSelector::Height(1)).await;
+        assert!(matches!(result, Err(ReadError::NotFresh(_))), "{result:?}");
+        assert_eq!(read_balance(&new_reader.with_min_height(0)).await, Ok(1_000_000));
     }
 }
 
@@ -137,7 +142,7 @@ async fn round_does_not_serve_a_read_that_arrived_after_it_started() {
 }
 
 #[tokio::test]
-async fn concurrent_reads_share_rounds_and_min_height_runs_none() {
+async fn concurrent_reads_share_rounds_and_min_height_runs_only_the_first() {
     let cluster = MockCluster::start();
     let round_count = Arc::new(AtomicUsize::new(0));
     let counter = round_count.clone();
@@ -146,6 +151,8 @@ async fn concurrent_reads_share_rounds_and_min_height_runs_none() {
         Some(chain.answer_query(node, query))
     });
     let reader = cluster.create_reader();
+    read_balance(&reader.with_min_height(1)).await.unwrap();
+    round_count.store(0, Ordering::SeqCst);
     read_balance(&reader.with_min_height(1)).await.unwrap();
     assert_eq!(round_count.load(Ordering::SeqCst), 0);
 

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use attestlog_types::IncarnationId;
 use attestlog_types::token::Credential;
 use attestlog_types::wire::Scopes;
 use bytes::Bytes;
@@ -30,6 +31,8 @@ pub struct ClientConnection {
     pub reader: FrameReader,
     /// What the token permits. The node closes the connection if this changes.
     pub scopes: Scopes,
+    /// The node's, which stays the same while it runs. Only the client's end has it.
+    pub incarnation: IncarnationId,
     pub remote_address: SocketAddr,
     /// `None` on the client's end.
     pub credential: Option<Credential>,
@@ -67,7 +70,14 @@ pub(super) fn open_connection(
     let decoder = FrameDecoder::new(limits.max_received_frame_bytes);
     let reader =
         FrameReader { read_half, decoder, sender: sender.clone(), token: limits.token, frame_permit: None };
-    ClientConnection { sender, reader, scopes, remote_address, credential: None }
+    ClientConnection {
+        sender,
+        reader,
+        scopes,
+        incarnation: IncarnationId::INITIAL,
+        remote_address,
+        credential: None,
+    }
 }
 
 async fn run_writer(
@@ -192,6 +202,7 @@ impl Drop for FrameReader {
 #[cfg(test)]
 mod tests {
     use attestlog_types::Hash;
+    use attestlog_types::IncarnationId;
     use attestlog_types::testing::derive_test_key;
     use attestlog_types::token::derive_token_key;
     use attestlog_types::wire::MAX_REQUEST_BYTES;
@@ -226,9 +237,15 @@ mod tests {
     #[tokio::test]
     async fn unfinished_frames_of_one_token_share_a_quota() {
         let (key, authorize) = (derive_test_key("node"), Arc::new(|_: &Credential| Some(Scopes::ALL)));
-        let mut listener =
-            ClientListener::bind("127.0.0.1:0", &key, Hash::ZERO, authorize, ClientLimits::default())
-                .unwrap();
+        let mut listener = ClientListener::bind(
+            "127.0.0.1:0",
+            &key,
+            Hash::ZERO,
+            IncarnationId::INITIAL,
+            authorize,
+            ClientLimits::default(),
+        )
+        .unwrap();
         let mut connections = Vec::new();
         for _ in 0..=MAX_TOKEN_FRAME_BYTES / MAX_REQUEST_BYTES {
             connections.push(start_frame(&mut listener, "first").await);

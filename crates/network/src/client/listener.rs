@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use attestlog_types::token::Credential;
 use attestlog_types::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Scopes};
-use attestlog_types::{Hash, PublicKey, SigningKey};
+use attestlog_types::{Hash, IncarnationId, PublicKey, SigningKey};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -61,6 +61,7 @@ impl ClientListener {
         address: &str,
         key: &SigningKey,
         cluster_id: Hash,
+        incarnation: IncarnationId,
         authorize: Authorizer,
         limits: ClientLimits,
     ) -> Result<Self, StartError> {
@@ -69,6 +70,7 @@ impl ClientListener {
         let admission = Arc::new(Admission {
             acceptor: Mutex::new(create_acceptor(key)?),
             cluster_id,
+            incarnation,
             authorize,
             limits,
             connection_slots: ConnectionSlots::new(limits.max_connections),
@@ -106,6 +108,7 @@ impl ClientListener {
 struct Admission {
     acceptor: Mutex<TlsAcceptor>,
     cluster_id: Hash,
+    incarnation: IncarnationId,
     authorize: Authorizer,
     limits: ClientLimits,
     connection_slots: Arc<ConnectionSlots>,
@@ -125,7 +128,8 @@ impl Admission {
         socket: TcpStream,
         address: SocketAddr,
     ) -> Result<(), ConnectError> {
-        let admit = |key, token| self.create_grant(key, token).map(|grant| (grant.scopes, grant));
+        let admit =
+            |key, token| self.create_grant(key, token).map(|grant| ((grant.scopes, self.incarnation), grant));
         let acceptor = self.acceptor.lock().clone();
         let (stream, grant) = accept_connection(socket, &acceptor, self.cluster_id, admit).await?;
         let (authorize, credential, scopes) = (self.authorize.clone(), grant.slot.credential, grant.scopes);

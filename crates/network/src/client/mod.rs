@@ -9,7 +9,7 @@ use std::io;
 
 use attestlog_types::token::{derive_token_key, is_version_1_token};
 use attestlog_types::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Scopes};
-use attestlog_types::{Hash, PublicKey};
+use attestlog_types::{Hash, IncarnationId, PublicKey};
 
 pub use connection::{ClientConnection, FrameReader, FrameSender};
 pub use listener::{Authorizer, ClientLimits, ClientListener};
@@ -39,7 +39,7 @@ pub async fn connect_client(
         expected_keys: &[node_key],
         detection: FailureDetection::FAST,
     };
-    let (stream, scopes): (_, Scopes) =
+    let (stream, (scopes, incarnation)): (_, (Scopes, IncarnationId)) =
         dialer.dial(address, is_version_1_token(token).then_some(token)).await?;
     let remote_address = stream.get_ref().0.get_ref().peer_addr()?;
     let limits = ConnectionLimits {
@@ -48,5 +48,8 @@ pub async fn connect_client(
         max_queued_bytes: CLIENT_QUEUE_BYTES,
         token: None,
     };
-    Ok(open_connection(stream, remote_address, scopes, limits, std::future::pending()))
+    Ok(ClientConnection {
+        incarnation,
+        ..open_connection(stream, remote_address, scopes, limits, std::future::pending())
+    })
 }

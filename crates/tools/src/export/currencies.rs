@@ -67,7 +67,7 @@ impl<'a> CurrencyResolver<'a> {
                 table.inspect_err(|error| tracing::debug!("reading accounts one by one: {error:#}")).ok();
         }
         if self.table.is_none() {
-            match self.source.access.read_currencies(self.source, self.end, &missing) {
+            match self.source.access.read_currencies(&missing) {
                 Ok(Some(currencies)) => self.proven.extend(missing.into_iter().zip(currencies)),
                 // An archive may lack the blocks before the period.
                 Ok(None) => {
@@ -100,7 +100,7 @@ impl<'a> CurrencyResolver<'a> {
             }
         }
         if !opened.is_empty() {
-            let currencies = self.source.access.read_currencies(self.source, self.end, &opened)?;
+            let currencies = self.source.access.read_currencies(&opened)?;
             self.proven.extend(opened.into_iter().zip(currencies.context("the source proves no accounts")?));
         }
         Ok(())

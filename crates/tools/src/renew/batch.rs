@@ -8,7 +8,6 @@ use attestlog_client::ReadError;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
-use attestlog_types::wire::QueryError;
 use attestlog_types::{FinalityProof, Header, RangeReceipt, VerifyError};
 use rayon::prelude::*;
 
@@ -51,7 +50,7 @@ impl BatchRenewer<'_> {
             texts.par_iter().map(|text| Document::<T>::parse(&epochs, name, text)).collect();
         let heights = documents.iter().flatten().flat_map(Document::iter_unconfirmed_heights);
         let finalities = self.fetch_proofs(&epochs, heights.collect());
-        // The certificate of a block that a restore has dropped stays valid until its keys retire.
+        // The certificate of a block that a recovery of release 0.3.0 or earlier has dropped stays valid until its keys retire.
         let get_droppable_header = |proof: &CheckedProof<T>| {
             Some(proof.stored.proof.get_finality().header)
                 .filter(|it| epochs.check_current_keys(it.epoch).is_ok())
@@ -129,8 +128,7 @@ impl BatchRenewer<'_> {
 
     fn fetch_verified_proof(&self, epochs: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
         let (name, finality) = (&self.source.name, self.source.renew_finality(epochs, height)?);
-        let epochs =
-            self.source.fetch_epochs(finality.renewal.as_ref().map_or(0, |renewal| renewal.epoch))?;
+        let epochs = self.source.fetch_epochs()?;
         finality.verify(&epochs).with_context(|| format!("{name} has no valid proof of height {height}"))?;
         ensure!(
             finality.get_height() == height,
@@ -144,10 +142,8 @@ impl BatchRenewer<'_> {
 /// Returns `false` while a node that did not answer may hold the block, because it may differ from the proof's.
 fn is_pruned(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: true, .. }))
-        || matches!(error.downcast_ref(), Some(QueryError::Pruned(_)))
 }
 
 fn is_possibly_pruned(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(ReadError::Pruned { is_permanent: false, .. }))
-        || matches!(error.downcast_ref(), Some(QueryError::PossiblyPruned(_)))
 }

@@ -36,7 +36,8 @@ impl<T: InclusionProof> Document<T> {
             return Ok(Self { fields: None, proofs });
         }
         let (mut fields, mut document_epochs) = (serde_json::from_str::<Fields>(text)?, epochs.clone());
-        document_epochs.append_proofs(fields.take_epoch_proofs()?)?;
+        document_epochs.merge_links(fields.take_epoch_proofs()?)?;
+        epochs.get_lineage().find_later_proofs(document_epochs.get_incarnation())?;
         epochs.find_committee(document_epochs.get_latest().epoch)?;
         map_proofs(&mut fields, name, add_proof)?;
         ensure!(!proofs.is_empty(), "no result has a {name:?} field");

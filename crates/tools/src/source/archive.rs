@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_storage::{LogReader, StorageError, open_archive};
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{FinalityProof, Genesis, Header};
@@ -143,8 +143,20 @@ impl LogAccess for ArchiveAccess {
         matches!(self.reader.read_header(height), Err(StorageError::NotHeld { .. }))
     }
 
-    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
-        Ok(self.reader.get_epochs().get_proofs(from_epoch).to_vec())
+    fn is_head_replaced(&self, epochs: &EpochChain) -> bool {
+        let (own_epochs, head) = (self.reader.get_epochs(), self.get_final_header());
+        let is_newer = own_epochs.get_lineage().find_later_proofs(epochs.get_incarnation()).is_ok();
+        !is_newer && epochs.get_lineage().check_head_survival(own_epochs.get_lineage(), &head).is_err()
+    }
+
+    fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()> {
+        let own_epochs = self.reader.get_epochs();
+        let is_newer = own_epochs.get_incarnation() != epochs.get_incarnation()
+            || own_epochs.get_latest().epoch > epochs.get_latest().epoch;
+        let result = if is_newer { epochs.merge_links(own_epochs.get_links(0)) } else { Ok(()) };
+        let find_height =
+            || own_epochs.get_proof(epochs.get_latest().epoch).map_or(0, |it| it.boundary.height);
+        Ok(result.map_err(|error| InvalidLog::new(find_height(), error))?)
     }
 
     /// A backup may end before its epoch's boundary, so only a checkpoint makes the link a requirement.

@@ -12,7 +12,7 @@ use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
 use super::http::HttpAccess;
 use super::local::LocalLogs;
-use super::{LogAccess, Source};
+use super::{LogAccess, REPLACED_CAUSE, Source};
 use crate::connection::CheckpointArguments;
 
 const TOKEN_VARIABLE: &str = "ATTESTLOG_TOKEN";
@@ -70,14 +70,20 @@ impl SourceArguments {
             .context("--dir or --genesis is required")?;
         let epochs = self.checkpoint.load_epochs(&genesis_path)?;
         let genesis = epochs.get_genesis().clone();
-        let (name, access) = match (&self.url, &self.archive, &directory, &self.node) {
+        let (name, access): NamedAccess = match (&self.url, &self.archive, &directory, &self.node) {
             (Some(url), ..) => {
                 let token = self.load_token(directory.as_ref())?;
                 // The server may be a faulty node.
                 let token = derive_read_token(token.trim()).unwrap_or(token);
                 (
                     url.clone(),
-                    Box::new(HttpAccess::new(url, &token, self.ca_file.as_deref(), min_height)?) as _,
+                    Box::new(HttpAccess::new(
+                        url,
+                        token,
+                        self.ca_file.as_deref(),
+                        epochs.clone(),
+                        min_height,
+                    )?) as _,
                 )
             }
             (_, Some(path), ..) => name_archive(path, ArchiveAccess::open(path, genesis.clone())?),
@@ -89,7 +95,13 @@ impl SourceArguments {
             }
             _ => bail!("--genesis needs one of --dir, --url and --archive"),
         };
+        let is_replaced = access.is_head_replaced(&epochs);
+        if is_replaced {
+            tracing::warn!("reading {name} as it is: {REPLACED_CAUSE}");
+        }
+        let epochs = if is_replaced { epochs.create_candidate() } else { epochs };
         Ok(Source {
+            is_replaced,
             name,
             genesis,
             genesis_path,

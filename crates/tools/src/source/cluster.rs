@@ -1,19 +1,17 @@
 //! Reads a running cluster through the client, which fails over between nodes.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::stored_proof::StoredProof;
-use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query};
+use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
 use attestlog_types::{Currency, CurrencySource, FinalityProof, Header};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::runtime::Runtime;
 
-use super::agreement::{Agreement, AgreementTally};
-use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES, Source};
+use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
 use crate::connection::create_runtime;
 
 pub struct ClusterAccess {
@@ -31,10 +29,9 @@ impl ClusterAccess {
 
     /// Returns whether any node answers reads. Fails if none does and one refused the connection.
     pub fn has_ready_node(&self) -> Result<bool> {
-        let (epoch, result) = (self.reader.get_committee().epoch, self.ask_members());
-        let has_later_epoch =
-            || self.runtime.block_on(self.reader.search_epochs()).get_latest().epoch > epoch;
-        if !matches!(result, Ok(true)) && has_later_epoch() { self.has_ready_node() } else { result }
+        let (links, result) = (self.get_epochs().get_links(0), self.ask_members());
+        let has_new_links = || self.runtime.block_on(self.reader.search_epochs()).get_links(0) != links;
+        if !matches!(result, Ok(true)) && has_new_links() { self.has_ready_node() } else { result }
     }
 
     fn ask_members(&self) -> Result<bool> {
@@ -55,47 +52,8 @@ impl ClusterAccess {
         })
     }
 
-    /// Compares a log that ends at `last_height` with that of each verifier. One node's proof would not do, because a
-    /// replaced log has valid certificates too.
-    pub fn compare_log(&self, last_height: u64, read_header: impl Fn(u64) -> Option<Header>) -> Agreement {
-        // A replaced log may be far longer, so that the verifiers would not answer for its last height.
-        let shared_header = Some(self.reader.get_floor_height())
-            .filter(|height| *height < last_height)
-            .and_then(&read_header);
-        let compare = |header: Header| self.runtime.block_on(self.compare_header(header));
-        match shared_header.map(compare) {
-            Some(Agreement::Contradicted) => Agreement::Contradicted,
-            _ if last_height == 0 => Agreement::Confirmed,
-            _ => read_header(last_height).map_or(Agreement::Unconfirmed, compare),
-        }
-    }
-
-    async fn compare_header(&self, header: Header) -> Agreement {
-        let (reader, committee) = (&self.reader.with_min_height(header.height), self.reader.get_committee());
-        let ask_verifier = |verifier| async move {
-            (
-                verifier,
-                reader.query_node(verifier, Query::Finality(BlockSelector::Height(header.height))).await,
-            )
-        };
-        let mut replies: FuturesUnordered<_> = committee.get_verifiers().map(ask_verifier).collect();
-        let mut tally = AgreementTally::new(&committee);
-        while let Some((verifier, reply)) = replies.next().await {
-            if let Ok(Answer::Finality(proof)) = reply.map(|reply| reply.answer)
-                && let Some(agreement) = tally.add_answer(verifier, proof.header == header)
-            {
-                return agreement;
-            }
-        }
-        Agreement::Unconfirmed
-    }
-
-    /// Waits for `min_height`, and returns a lower head if it is not reached, so that the caller can name it.
-    async fn read_head(&self) -> Result<FinalityProof, ReadError> {
-        if let Some(min_height) = self.min_height.filter(|height| *height > 0) {
-            self.reader.with_min_height(min_height).read_finality(BlockSelector::Latest).await.ok();
-        }
-        self.reader.read_latest_finality().await
+    pub fn get_epochs(&self) -> EpochChain {
+        self.reader.get_epochs()
     }
 
     /// Prefers observers, because serving a state costs its node memory and CPU, and they do not vote.
@@ -115,13 +73,16 @@ impl ClusterAccess {
 impl LogAccess for ClusterAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
         Ok(match selector {
-            BlockSelector::Latest => self.runtime.block_on(self.read_head()),
+            BlockSelector::Latest => {
+                self.runtime.block_on(self.reader.wait_for_head(self.min_height.unwrap_or(0)))
+            }
             _ => self.runtime.block_on(self.reader.read_finality(selector)),
         }?)
     }
 
-    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>> {
-        Ok(self.reader.get_epochs().get_proofs(from_epoch).to_vec())
+    fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()> {
+        *epochs = self.get_epochs();
+        Ok(())
     }
 
     fn renew_finality(&self, _: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
@@ -141,12 +102,7 @@ impl LogAccess for ClusterAccess {
         Ok(EncodedBatch::from_reply(blocks, batch.finality, parent, last_height))
     }
 
-    fn read_currencies(
-        &self,
-        _: &Source,
-        _: &Header,
-        sources: &[CurrencySource],
-    ) -> Result<Option<Vec<Option<Currency>>>> {
+    fn read_currencies(&self, sources: &[CurrencySource]) -> Result<Option<Vec<Option<Currency>>>> {
         Ok(Some(self.runtime.block_on(self.reader.read_currencies(sources))?))
     }
 

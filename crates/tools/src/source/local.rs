@@ -3,23 +3,21 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use attestlog_client::Reader;
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::Core;
-use attestlog_storage::read_recovered_state;
+use attestlog_storage::{open_archive, read_recovered_state};
 use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
 use attestlog_types::{Committee, Header};
 
-use super::LogAccess;
-use super::agreement::{Agreement, AgreementTally};
 use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
+use super::{LogAccess, REPLACED_CAUSE};
 
 const DISK_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64);
 const REOPEN_DELAY: Duration = Duration::from_millis(100);
-const REPLACED_CAUSE: &str = "its blocks differ from the verifiers', as when a node misses a restore";
 const OPT_OUT_HINT: &str = "--min-height 0 reads it as it is";
 
 pub struct LocalLogs<'a> {
@@ -56,8 +54,8 @@ impl LocalLogs<'_> {
     }
 
     /// Opens the data directory at `path`. Its head can be read only if it covers every receipt, as confirmed by
-    /// `cluster` or, if no node is ready, by the verifiers' disks. Its past blocks can be read unless the verifiers
-    /// have others.
+    /// `cluster` or, if no node is ready, by the verifiers' disks. Its past blocks can be read unless a recovery
+    /// has replaced its head.
     pub(super) fn open_fresh_log(
         &self,
         path: &Path,
@@ -67,10 +65,10 @@ impl LocalLogs<'_> {
         let timeout = if cluster.is_some() { DISK_TIMEOUT } else { Duration::ZERO };
         let min_position = *position.as_ref().unwrap_or(&0);
         let archive = self.wait_for_log(path, timeout, |head| head.get_end_position() >= min_position)?;
-        let agreement = self.compare_logs(&archive, cluster);
-        ensure!(agreement != Agreement::Contradicted, "{}: {REPLACED_CAUSE}; {OPT_OUT_HINT}", path.display());
+        self.check_survival(&archive, cluster)
+            .map_err(|cause| anyhow!("{}: {cause}; {OPT_OUT_HINT}", path.display()))?;
         let result = position.and_then(|position| check_position(&archive.get_final_header(), position));
-        Ok(match result.and_then(|()| check_agreement(agreement)) {
+        Ok(match result {
             Ok(()) => archive,
             Err(cause) => {
                 archive.with_head_error(format!("{} may be stale: {cause:#}; {OPT_OUT_HINT}", path.display()))
@@ -95,8 +93,8 @@ impl LocalLogs<'_> {
                 let is_current =
                     |head: &Header| head.get_end_position() >= position && head.height >= min_height;
                 let archive = self.wait_for_log(path, timeout, is_current)?;
-                check_position(&archive.get_final_header(), position)?;
-                check_agreement(self.compare_logs(&archive, cluster.as_ref()))
+                self.check_survival(&archive, cluster.as_ref())?;
+                check_position(&archive.get_final_header(), position)
             }
             // A node's machine need not have a token. A new block from after the start follows all that was final then.
             Err(error) => {
@@ -113,26 +111,11 @@ impl LocalLogs<'_> {
         }
     }
 
-    /// Compares block hashes with the verifiers of `cluster`, or else with their disks. After a restore, a log with
-    /// valid certificates and enough entries can still be the replaced one.
-    fn compare_logs(&self, archive: &ArchiveAccess, cluster: Option<&ClusterAccess>) -> Agreement {
-        let read_header = |log: &ArchiveAccess, height| {
-            let head = Some(log.get_final_header()).filter(|head| head.height == height);
-            head.or_else(|| Some(log.read_finality(BlockSelector::Height(height)).ok()?.header))
-        };
-        if let Some(cluster) = cluster {
-            return cluster.compare_log(archive.get_final_height(), |height| read_header(archive, height));
-        }
-        let compare_disk = |verifier: &Member| {
-            let path = self.find_local_data_directory(&verifier.name)?;
-            let other = ArchiveAccess::open_data_directory(&path, self.epochs.get_genesis().clone()).ok()?;
-            let height = archive.get_final_height().min(other.get_final_height());
-            Some(read_header(archive, height)? == read_header(&other, height)?)
-        };
-        let committee = self.epochs.get_latest();
-        let mut tally = AgreementTally::new(committee);
-        let decide = |verifier| tally.add_answer(verifier, compare_disk(committee.get_node(verifier))?);
-        committee.get_verifiers().find_map(decide).unwrap_or(Agreement::Unconfirmed)
+    /// Fails if a recovery that `cluster` or this directory knows has replaced the last block of `archive`.
+    fn check_survival(&self, archive: &ArchiveAccess, cluster: Option<&ClusterAccess>) -> Result<()> {
+        let epochs = cluster.map_or_else(|| self.epochs.clone(), ClusterAccess::get_epochs);
+        ensure!(!archive.is_head_replaced(&epochs), REPLACED_CAUSE);
+        Ok(())
     }
 
     /// A running node serves a final block before its disk has the certificate.
@@ -186,20 +169,15 @@ impl LocalLogs<'_> {
     fn read_commit_position(&self, name: &str) -> Option<u64> {
         let path = self.find_local_data_directory(name)?;
         let state = read_recovered_state(&path, self.epochs.get_genesis().clone()).ok()?;
+        // The quorum of an incarnation that has ended says nothing about the next one.
+        let stored_epochs = open_archive(&path, self.epochs.get_genesis().clone()).ok()?.get_epochs();
+        (stored_epochs.get_incarnation() == self.epochs.get_incarnation()).then_some(())?;
         let commit_height = Core::read_stored_commit_height(&state)?;
         let headers = state.unfinalized_blocks.iter().map(|block| block.get_header());
         let locked_headers = headers.filter(|header| header.height <= commit_height);
         let last = locked_headers.chain([&state.final_header]).max_by_key(|header| header.height)?;
         // A quorum of an epoch that may have ended says nothing about the next one.
         (last.get_child_epoch() <= self.epochs.get_latest().epoch).then(|| last.get_end_position())
-    }
-}
-
-fn check_agreement(agreement: Agreement) -> Result<()> {
-    match agreement {
-        Agreement::Confirmed => Ok(()),
-        Agreement::Contradicted => bail!(REPLACED_CAUSE),
-        Agreement::Unconfirmed => bail!("verifiers with a third of the stake did not confirm its last block"),
     }
 }
 

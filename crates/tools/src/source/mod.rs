@@ -1,11 +1,9 @@
 //! Where the tools read the log from. Nothing that a source returns is trusted until it is verified.
 
-mod agreement;
 mod archive;
 mod arguments;
 mod cluster;
 mod http;
-mod http_agent;
 mod local;
 
 use std::ops::Deref;
@@ -16,12 +14,12 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use attestlog_config::{GenesisAccounts, read_genesis_accounts};
 use attestlog_types::chunk::ChunkId;
-use attestlog_types::epoch::{EpochChain, EpochProof};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::tables::TableId;
 use attestlog_types::wire::BlockSelector;
-use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header, VerifyError};
+use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header};
 use bytes::Bytes;
 
 pub use arguments::SourceArguments;
@@ -31,6 +29,7 @@ use crate::chain::InvalidLog;
 
 /// How many bytes of blocks one request over the network asks for.
 const REQUEST_BYTES: u32 = 4 << 20;
+const REPLACED_CAUSE: &str = "its blocks differ from the verifiers', because it has missed a recovery";
 
 /// Consecutive encoded blocks, and the certificates that the source holds for them.
 #[derive(Default)]
@@ -66,9 +65,9 @@ pub trait LogAccess: Send + Sync {
     /// `BlockSelector::Latest` covers every earlier receipt, unless the user has chosen a height or an archive.
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
 
-    /// Returns the head, for a source that needs the verified epochs of `source` to check that it is fresh.
-    fn read_latest_finality(&self, _source: &Source) -> Result<FinalityProof> {
-        self.read_finality(BlockSelector::Latest)
+    /// Returns whether the source is a copy on disk whose last block a recovery in `epochs` has replaced.
+    fn is_head_replaced(&self, _epochs: &EpochChain) -> bool {
+        false
     }
 
     /// Returns whether the source is a copy on disk that does not hold the final block at `height`.
@@ -79,8 +78,8 @@ pub trait LogAccess: Send + Sync {
     /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch>;
 
-    /// Returns the proof that ends `from_epoch` and some later ones, as far as the source has them.
-    fn read_epoch_proofs(&self, from_epoch: u64) -> Result<Vec<Arc<EpochProof>>>;
+    /// Adds the epochs and recoveries that the source has shown so far.
+    fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()>;
 
     /// Returns the header at `height` linked to its epoch's boundary, or `None` if the source is trusted not to hold
     /// a second history of retired keys.
@@ -106,14 +105,9 @@ pub trait LogAccess: Send + Sync {
         Ok(None)
     }
 
-    /// Resolves `sources`, which are of blocks up to `end`, with a proof of each account. Returns `None` if the
+    /// Resolves `sources`, which are of verified blocks, with a proof of each account. Returns `None` if the
     /// source serves no such proofs. Fails with `ReadError::Unconfirmed` if too few verifiers confirm an absence.
-    fn read_currencies(
-        &self,
-        _source: &Source,
-        _end: &Header,
-        _sources: &[CurrencySource],
-    ) -> Result<Option<Vec<Option<Currency>>>> {
+    fn read_currencies(&self, _sources: &[CurrencySource]) -> Result<Option<Vec<Option<Currency>>>> {
         Ok(None)
     }
 
@@ -137,6 +131,8 @@ pub struct Source {
     pub min_height: u64,
     /// Any other source may still grow, so ending below `min_height` does not make it invalid.
     pub is_archive: bool,
+    /// A known recovery has replaced the last blocks of this copy, which `epochs` disregards.
+    pub is_replaced: bool,
 }
 
 impl Deref for Source {
@@ -155,7 +151,7 @@ impl Source {
 
     /// Returns the source's latest header, which is proven final.
     pub fn read_head(&self) -> Result<Header> {
-        let head = self.verify_finality(&self.read_latest_finality(self)?)?;
+        let head = self.verify_finality(&self.read_finality(BlockSelector::Latest)?)?;
         ensure!(
             self.is_archive || head.height >= self.min_height,
             "{} lacks height {}, and so ends below --min-height {}: it is behind, or its log was cut short",
@@ -226,7 +222,7 @@ impl Source {
     pub fn verify_finality(&self, proof: &FinalityProof) -> Result<Header> {
         // The certificate's height is the better guess when a header is the damaged part.
         let height = proof.certificate.as_ref().map_or(0, |certificate| certificate.vote.height);
-        let epochs = self.fetch_epochs(proof.get_certified_header().epoch)?;
+        let epochs = self.fetch_epochs()?;
         let describe_error = || format!("{} has no valid proof of finality", self.name);
         let create_error = |error| InvalidLog::new(height, error);
         epochs.verify_linked_finality(proof).map_err(create_error).with_context(describe_error)?;
@@ -247,29 +243,16 @@ impl Source {
 
     /// Returns all epochs that the source knows, which reach the checkpoint.
     pub fn fetch_latest_epochs(&self) -> Result<EpochChain> {
-        self.read_latest_finality(self)?;
-        let epochs = self.fetch_epochs(u64::MAX)?;
+        ensure!(!self.is_replaced, "{}: {REPLACED_CAUSE}", self.name);
+        self.read_finality(BlockSelector::Latest)?;
+        let epochs = self.fetch_epochs()?;
         Ok(epochs.check_checkpoint_reached().map(|()| epochs)?)
     }
 
-    /// Returns the known epochs, extended by the source's proofs if they end below `epoch` or the checkpoint.
-    pub fn fetch_epochs(&self, epoch: u64) -> Result<EpochChain> {
-        let mut epochs = self.get_epochs();
-        while let Err(VerifyError::UnknownEpoch { latest_epoch, .. }) =
-            epochs.check_checkpoint_reached().and(epochs.find_committee(epoch).map(drop))
-        {
-            for proof in self.read_epoch_proofs(latest_epoch)? {
-                let height = proof.certificate.vote.height;
-                epochs.append_proof(proof).map_err(|error| InvalidLog::new(height, error))?;
-            }
-            if epochs.get_latest().epoch == latest_epoch {
-                break;
-            }
-            self.epochs
-                .lock()
-                .expect("a panic aborts the process")
-                .append_proofs(epochs.get_proofs(0).iter().cloned())?;
-        }
-        Ok(epochs)
+    /// Returns the known epochs, extended by the source's.
+    pub fn fetch_epochs(&self) -> Result<EpochChain> {
+        let mut epochs = self.epochs.lock().expect("a panic aborts the process");
+        self.update_epochs(&mut epochs)?;
+        Ok(epochs.clone())
     }
 }

@@ -144,6 +144,9 @@ impl EpochChain {
 
     /// Makes this chain refuse every history that does not contain `checkpoint`.
     pub fn require_checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), VerifyError> {
+        if self.remove_outdated_links(checkpoint) {
+            self.checkpoint.take_if(|previous| previous.incarnation.is_initial());
+        }
         if let Some(committee) = self.get_committee(checkpoint.epoch) {
             check_checkpoint(checkpoint, committee.get_base_header())?;
         }

@@ -6,14 +6,15 @@ use attestlog_types::{Currency, CurrencySource};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 
-use super::{Batch, FRESH_BATCH_SIZE};
+use super::Batch;
+use crate::reader::Transport;
 use crate::{ReadError, Reader};
 
 /// About 40 MB. A full cache is cleared, and the busy accounts return to it at once.
 const MAX_CACHED_SOURCES: usize = 900_000;
 const MAX_CONCURRENT_QUERIES: usize = 16;
 
-impl Reader {
+impl<T: Transport> Reader<T> {
     /// Returns the currency of each of `sources`, in order, from proofs of the accounts. They must be of blocks
     /// that this reader has verified: its floor height covers those, so it runs no freshness round.
     pub async fn read_currencies(
@@ -23,8 +24,8 @@ impl Reader {
         let mut currencies = HashMap::new();
         let mut missing_sources = HashSet::new();
         // The lock is held for one chunk at a time, since a catch-up passes many thousands of sources.
-        for chunk in sources.chunks(FRESH_BATCH_SIZE) {
-            let cache = self.get_cluster().currencies.lock();
+        for chunk in sources.chunks(T::FRESH_BATCH_SIZE) {
+            let cache = self.shared.currencies.lock().expect("no holder panics");
             for source in chunk {
                 match (source, cache.get(source)) {
                     (CurrencySource::Known(currency), _) | (_, Some(currency)) => {
@@ -38,11 +39,11 @@ impl Reader {
         }
         let reader = self.without_rounds();
         let queries = stream::iter(missing_sources)
-            .chunks(FRESH_BATCH_SIZE)
+            .chunks(T::FRESH_BATCH_SIZE)
             .map(|chunk| reader.query_currencies(chunk));
         let mut answers = queries.buffer_unordered(MAX_CONCURRENT_QUERIES);
         while let Some(answer) = answers.try_next().await? {
-            let mut cache = self.get_cluster().currencies.lock();
+            let mut cache = self.shared.currencies.lock().expect("no holder panics");
             if cache.len() >= MAX_CACHED_SOURCES {
                 cache.clear();
             }

@@ -9,7 +9,7 @@ use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use super::{HistoryPage, PageRequest};
-use crate::reader::failover::Verdict;
+use crate::reader::Verdict;
 use crate::reader::{Reader, check_match, check_min_height, make_mismatch_error};
 use crate::{LookupResult, NodeError, ReadError};
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{EpochChain, EpochProof, MAX_PAGE_BYTES};
+use super::{Checkpoint, EpochChain, EpochProof, MAX_PAGE_BYTES};
 use crate::recovery::{IncarnationId, Lineage, MAX_LOCKED_BLOCKS, RecoveryProof, RecoveryProposal};
 use crate::{Certificate, FinalityProof, Header, SignatureBatch, VerifyError};
 
@@ -115,6 +115,49 @@ impl EpochChain {
         links: impl IntoIterator<Item = impl Into<ChainLink>>,
     ) -> Result<(), VerifyError> {
         links.into_iter().try_for_each(|link| self.append_link(link).map(drop))
+    }
+
+    /// Appends the `links` of a file or a document, which may be older or newer than this chain. Those that a known recovery
+    /// has dropped are ignored. If their recovery has dropped known links, they replace this chain, unless it has retired
+    /// their keys.
+    pub fn merge_links(&mut self, links: Vec<ChainLink>) -> Result<(), VerifyError> {
+        let mut result = match self.append_links(links.iter().cloned()) {
+            Err(VerifyError::ReplacedBlock { .. } | VerifyError::EndedIncarnation(_)) => Ok(()),
+            result => result,
+        };
+        let mut candidate = self.create_candidate();
+        if result.is_err()
+            && candidate.append_links(links).is_ok()
+            && self.get_lineage().find_later_proofs(candidate.get_incarnation()).is_err()
+        {
+            result = self.check_switch(&candidate, self.genesis.get_header()).map(|()| *self = candidate);
+        }
+        if self.checkpoint.is_some_and(|checkpoint| self.remove_outdated_links(checkpoint)) {
+            Ok(())
+        } else {
+            result
+        }
+    }
+
+    /// Removes every link, and returns true, if they do not lead to the incarnation of `checkpoint`. Its recovery may have
+    /// dropped some of them.
+    pub(super) fn remove_outdated_links(&mut self, checkpoint: Checkpoint) -> bool {
+        let is_outdated = self.get_lineage().find_later_proofs(checkpoint.incarnation).is_err();
+        if is_outdated {
+            *self = self.create_candidate();
+        }
+        is_outdated
+    }
+
+    /// Fails if a recovery has dropped `epoch` of `incarnation`. A later epoch may have the same number.
+    pub(crate) fn check_signing_epoch(
+        &self,
+        incarnation: IncarnationId,
+        epoch: u64,
+    ) -> Result<(), VerifyError> {
+        let later_proofs = self.get_lineage().find_later_proofs(incarnation)?;
+        let is_kept = later_proofs.iter().all(|proof| epoch <= proof.proposal.get_epoch());
+        is_kept.then_some(()).ok_or(VerifyError::RetiredKeys { epoch })
     }
 
     pub(super) fn set_lineage(&mut self, lineage: &Lineage) {

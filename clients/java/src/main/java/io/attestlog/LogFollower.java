@@ -66,6 +66,7 @@ public final class LogFollower {
 
     private static Poll readPoll(ResponseReader reader, Cursor previous) {
         byte[] state = reader.readBytes();
+        String incarnation = reader.readHash();
         List<Entry> entries = new ArrayList<>();
         String blockHash = null;
         for (int blockCount = reader.readInt(); blockCount > 0; blockCount--) {
@@ -77,7 +78,7 @@ public final class LogFollower {
             return new Poll(new Batch(List.of(), previous), state);
         }
         Entry last = entries.get(entries.size() - 1);
-        Cursor cursor = new Cursor(last.position() + 1, last.height(), last.timestampMicros(), blockHash);
+        Cursor cursor = new Cursor(last.position() + 1, last.height(), last.timestampMicros(), blockHash, incarnation);
         return new Poll(new Batch(List.copyOf(entries), cursor), state);
     }
 }

@@ -1,7 +1,6 @@
 //! One node's query connection. It opens on first use and again after a failure.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::replaced_log::HeadCheck;
 use crate::NodeError;
 use crate::cluster::{Cluster, read_message};
 
@@ -37,51 +35,18 @@ pub(super) struct NodeConnection {
     pub key: Option<PublicKey>,
     requests: OnceLock<mpsc::Sender<Request>>,
     demoted_until: Mutex<Option<Instant>>,
-    /// How many sessions have been opened.
-    session_count: Arc<AtomicU64>,
-    /// The `session_count` at which the node last showed that its log holds the latest verified header.
-    checked_session: AtomicU64,
-    pub head_check: HeadCheck,
 }
 
 impl NodeConnection {
-    pub fn new(cluster: Arc<Cluster>, node: NodeIndex) -> Self {
-        Self {
-            key: cluster.read_member(node, |member| member.public_key),
-            cluster,
-            node,
-            requests: OnceLock::new(),
-            demoted_until: Mutex::new(None),
-            session_count: Arc::default(),
-            checked_session: AtomicU64::new(0),
-            head_check: HeadCheck::default(),
-        }
-    }
-
-    pub fn get_session(&self) -> u64 {
-        self.session_count.load(Ordering::SeqCst)
-    }
-
-    /// Returns the number of the current session, unless it has been marked as checked.
-    pub fn find_unchecked_session(&self) -> Option<u64> {
-        let session = self.get_session();
-        (self.checked_session.load(Ordering::SeqCst) < session).then_some(session)
-    }
-
-    pub fn mark_session_checked(&self, session: u64) {
-        self.checked_session.fetch_max(session, Ordering::SeqCst);
+    pub fn new(cluster: Arc<Cluster>, node: NodeIndex, key: Option<PublicKey>) -> Self {
+        Self { cluster, node, key, requests: OnceLock::new(), demoted_until: Mutex::new(None) }
     }
 
     /// Returns the node's unverified reply. It has no timeout.
     pub async fn send_request(&self, min_height: u64, query: Query) -> Result<QueryReply, NodeError> {
         let requests = self.requests.get_or_init(|| {
             let (sender, receiver) = mpsc::channel(MAX_QUERIES_IN_FLIGHT);
-            tokio::spawn(run_connection(
-                self.cluster.clone(),
-                self.node,
-                self.session_count.clone(),
-                receiver,
-            ));
+            tokio::spawn(run_connection(self.cluster.clone(), self.node, receiver));
             sender
         });
         let (reply, receiver) = oneshot::channel();
@@ -99,48 +64,41 @@ impl NodeConnection {
 }
 
 /// Ends when the `NodeConnection` is dropped.
-async fn run_connection(
-    cluster: Arc<Cluster>,
-    node: NodeIndex,
-    session_count: Arc<AtomicU64>,
-    mut requests: mpsc::Receiver<Request>,
-) {
+async fn run_connection(cluster: Arc<Cluster>, node: NodeIndex, mut requests: mpsc::Receiver<Request>) {
     let mut last_failure: Option<(Instant, NodeError)> = None;
     while let Some(request) = requests.recv().await {
         let connection = match &last_failure {
             Some((time, error)) if time.elapsed() < RECONNECT_DELAY => Err(error.clone()),
-            _ => cluster.connect_node(node).await.inspect_err(|error| {
+            _ => cluster.open_connection(node).await.inspect_err(|error| {
                 last_failure = Some((Instant::now(), error.clone()));
             }),
         };
         match connection {
             Ok(connection) => {
-                session_count.fetch_add(1, Ordering::SeqCst);
-                Session::new(connection).serve_requests(&cluster, node, request, &mut requests).await;
+                let session = Session {
+                    cluster: &cluster,
+                    node,
+                    connection,
+                    replies: HashMap::new(),
+                    next_request_id: 0,
+                };
+                session.serve_requests(request, &mut requests).await;
             }
             Err(error) => drop(request.reply.send(Err(error))),
         }
     }
 }
 
-struct Session {
+struct Session<'a> {
+    cluster: &'a Arc<Cluster>,
+    node: NodeIndex,
     connection: ClientConnection,
     replies: HashMap<u64, ReplySender>,
     next_request_id: u64,
 }
 
-impl Session {
-    fn new(connection: ClientConnection) -> Self {
-        Self { connection, replies: HashMap::new(), next_request_id: 0 }
-    }
-
-    async fn serve_requests(
-        mut self,
-        cluster: &Arc<Cluster>,
-        node: NodeIndex,
-        first_request: Request,
-        requests: &mut mpsc::Receiver<Request>,
-    ) {
+impl Session<'_> {
+    async fn serve_requests(mut self, first_request: Request, requests: &mut mpsc::Receiver<Request>) {
         self.send_request(first_request);
         let error = loop {
             tokio::select! {
@@ -150,7 +108,9 @@ impl Session {
                 },
                 message = read_message(&mut self.connection.reader) => match message {
                     Ok(ServerMessage::Epoch(proof)) => {
-                        if let Err(error) = cluster.handle_epoch_notice(node, proof).await {
+                        if self.cluster.check_incarnation(self.node, self.connection.incarnation).is_ok()
+                            && let Err(error) = self.cluster.handle_epoch_notice(self.node, proof).await
+                        {
                             break error;
                         }
                     }
@@ -168,6 +128,11 @@ impl Session {
     fn send_request(&mut self, Request { min_height, query, reply }: Request) {
         if reply.is_closed() {
             return;
+        }
+        if !is_diagnostic(&query)
+            && let Err(error) = self.cluster.check_incarnation(self.node, self.connection.incarnation)
+        {
+            return drop(reply.send(Err(error)));
         }
         if self.replies.len() >= MAX_QUERIES_IN_FLIGHT {
             self.replies.retain(|_, reply| !reply.is_closed());
@@ -189,4 +154,9 @@ impl Session {
             let _ = sender.send(reply.map(|reply| *reply).map_err(NodeError::Query));
         }
     }
+}
+
+/// Returns whether `query` is about the node itself, so that it may be of any incarnation.
+fn is_diagnostic(query: &Query) -> bool {
+    matches!(query, Query::Status | Query::Reports | Query::Delays | Query::Traces { .. })
 }

@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use attestlog_types::epoch::EpochChain;
-use attestlog_types::{Certificate, FinalityProof, Hash, Header, VerifyError};
+use attestlog_types::{Certificate, FinalityProof, Hash, VerifyError};
 
 /// Many seconds of blocks at the highest block rate.
 const CACHED_BLOCK_COUNT: usize = 1024;
@@ -14,7 +14,7 @@ const CACHED_BLOCK_COUNT: usize = 1024;
 type Slot = Arc<Mutex<Option<Certificate>>>;
 
 #[derive(Default)]
-pub(crate) struct FinalityVerifier {
+pub(super) struct CertificateCache {
     cache: Mutex<Cache>,
 }
 
@@ -24,20 +24,20 @@ struct Cache {
     insertion_order: VecDeque<Hash>,
 }
 
-impl FinalityVerifier {
+impl CertificateCache {
     /// If the block has a cached certificate, that one replaces the certificate in `proof`: the proof
     /// may end up in a portable receipt, so it must not keep signatures that nobody has checked.
     ///
-    /// `check_anchor` decides about a certified header that is not cached. A boundary is refused until `epochs`
-    /// holds its proof, so a caller never knows a final height without the committee of the next one.
+    /// A certificate that is not cached must rest on no retired key, unless `is_confirmed`. A boundary is refused until
+    /// `epochs` holds its proof, so a caller never knows a final height without the committee of the next one.
     pub fn verify_proof(
         &self,
         epochs: &EpochChain,
         proof: &mut FinalityProof,
-        check_anchor: impl FnOnce(&Header) -> Result<(), VerifyError>,
+        is_confirmed: bool,
     ) -> Result<(), VerifyError> {
         let header = *proof.get_certified_header();
-        let committee = epochs.select_committee(&header)?;
+        let committee = epochs.select_proof_committee(proof)?;
         epochs.find_committee(header.get_child_epoch())?;
         proof.check_skip_links(committee)?;
         let Some(certificate) = &mut proof.certificate else { return Ok(()) };
@@ -47,7 +47,9 @@ impl FinalityVerifier {
             Some(verified) if verified == certificate => {}
             Some(verified) => *certificate = verified.clone(),
             None => {
-                check_anchor(&header)?;
+                if !is_confirmed {
+                    epochs.check_certifying_keys(&header)?;
+                }
                 certificate.verify(committee)?;
                 *cached = Some(certificate.clone());
             }
@@ -85,8 +87,8 @@ mod tests {
         let minority_certificate = cluster.sign_certificate(certificate.vote, [0]);
         let valid = FinalityProof { header, descendants: Vec::new(), certificate: Some(certificate) };
         let mut invalid = FinalityProof { certificate: Some(minority_certificate), ..valid.clone() };
-        let (verifier, epochs) = (FinalityVerifier::default(), EpochChain::new(cluster.genesis.clone()));
-        let verify_proof = |proof: &mut _| verifier.verify_proof(&epochs, proof, |_| Ok(()));
+        let (verifier, epochs) = (CertificateCache::default(), EpochChain::new(cluster.genesis.clone()));
+        let verify_proof = |proof: &mut _| verifier.verify_proof(&epochs, proof, false);
 
         assert!(verify_proof(&mut invalid).is_err());
         assert_eq!(verify_proof(&mut valid.clone()), Ok(()));

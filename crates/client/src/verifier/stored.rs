@@ -1,102 +1,29 @@
-//! Verification of proofs, without I/O.
+//! Verifies the proofs that a caller has stored.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use attestlog_types::epoch::{EpochChain, SignedClaim};
+use attestlog_types::epoch::SignedClaim;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{
-    AbsenceStatement, Block, Committee, FinalityProof, Genesis, Header, NodeIndex, Operation, RangeReceipt,
-    TransferId, VerifyError,
+    AbsenceStatement, Block, FinalityProof, Header, Operation, RangeReceipt, TransferId, VerifyError,
 };
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
-use super::fork_safe_lock::ForkSafeLock;
-use super::{ClientError, ProvenAccount};
+use super::{ProofVerifier, check_header_chain, decode_blocks, is_blocking_set};
 use crate::UnknownReason;
-use crate::block_checks::{check_header_chain, decode_blocks};
-use crate::finality_verifier::FinalityVerifier;
-
-/// Reuse one: it caches certificates, which the receipts of a block share.
-pub struct ProofVerifier {
-    genesis: Arc<Genesis>,
-    epochs: ForkSafeLock<EpochChain>,
-    /// Separate, because a stored proof is cached before its keys are known to be current.
-    reply_certificates: FinalityVerifier,
-    stored_certificates: FinalityVerifier,
-}
+use crate::http::{ClientError, ProvenAccount};
 
 impl ProofVerifier {
-    /// `epochs` must reach the epoch of each proof. One that rests on retired keys is [`ClientError::Unconfirmed`].
-    pub fn new(epochs: EpochChain) -> Self {
-        Self {
-            genesis: epochs.get_genesis().clone(),
-            epochs: ForkSafeLock::new(epochs),
-            reply_certificates: FinalityVerifier::default(),
-            stored_certificates: FinalityVerifier::default(),
-        }
-    }
-
-    pub fn get_genesis(&self) -> &Arc<Genesis> {
-        &self.genesis
-    }
-
-    pub fn get_epochs(&self) -> EpochChain {
-        self.epochs.read_value(EpochChain::clone)
-    }
-
-    pub(super) fn get_committee(&self) -> Arc<Committee> {
-        self.epochs.read_value(|epochs| epochs.get_latest().clone())
-    }
-
-    /// Ignores a `candidate` that a concurrent request has overtaken.
-    pub(super) fn adopt_epochs(&self, candidate: EpochChain) {
-        self.epochs.update_value(|epochs| {
-            let latest_epoch = epochs.get_latest().epoch;
-            let extends_known = candidate.get_proofs(0).get(..latest_epoch as usize).is_some_and(|proofs| {
-                proofs.last().map(|proof| proof.boundary)
-                    == epochs.get_proofs(0).last().map(|proof| proof.boundary)
-            });
-            if extends_known {
-                *epochs = candidate;
-            }
-        });
-    }
-
-    /// Forgets the epochs that follow `boundary`, unless a concurrent request has replaced it already.
-    pub(super) fn remove_epochs_from(&self, boundary: &Header) {
-        self.epochs.update_value(|epochs| {
-            if epochs.get_proof(boundary.epoch).is_some_and(|proof| proof.boundary == *boundary) {
-                epochs.truncate_epochs(boundary.epoch);
-            }
-        });
-    }
-
-    /// Trusts no retired key, unless current verifiers have confirmed the certified header. Afterwards `proof` holds
-    /// a valid certificate, which may be another than it arrived with.
-    pub(super) fn verify_finality(
-        &self,
-        proof: &mut FinalityProof,
-        is_confirmed: bool,
-    ) -> Result<(), VerifyError> {
-        let epochs = self.get_epochs();
-        let check_anchor =
-            |header: &Header| if is_confirmed { Ok(()) } else { epochs.check_certifying_keys(header) };
-        self.reply_certificates.verify_proof(&epochs, proof, check_anchor)
-    }
-
-    /// A stored proof must be valid by itself, so a cached certificate cannot stand in for its own.
+    /// A stored proof must be valid by itself, so neither a cached certificate nor a confirmation stands in for its own.
     fn verify_stored_finality(&self, proof: &FinalityProof) -> Result<(), VerifyError> {
         let (epochs, mut verified) = (self.get_epochs(), proof.clone());
-        epochs.check_stored_finality_epoch(proof)?;
-        self.stored_certificates.verify_proof(&epochs, &mut verified, |_| Ok(()))?;
-        if verified == *proof {
+        if self.check_finality(&mut verified, false).is_ok() && verified == *proof {
             epochs.check_certifying_keys(proof.get_certified_header())
         } else {
-            epochs.verify_anchored_finality(proof)
+            epochs.verify_stored_finality(proof)
         }
     }
 
@@ -202,12 +129,6 @@ impl ProofVerifier {
     pub fn is_expired(&self, id: &TransferId, statements: &[AbsenceStatement]) -> bool {
         UnknownReason::for_absent_id(&self.genesis, id).is_none() && self.is_absent(id, statements)
     }
-}
-
-/// Counts each of `verifiers` once.
-pub(super) fn is_blocking_set(committee: &Committee, verifiers: impl Iterator<Item = NodeIndex>) -> bool {
-    committee
-        .is_blocking(BTreeSet::from_iter(verifiers).into_iter().map(|node| committee.get_stake(node)).sum())
 }
 
 /// A keyed call adds its key and its links, so a caller's operation need not have them. Only the first member's receipt
