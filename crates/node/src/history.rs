@@ -1,10 +1,9 @@
 //! Runs the account history index over the published chain.
 
-use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use attestlog_api::scheduling::lower_thread_priority;
 use attestlog_history::{FinalLog, HistoryConfig, HistoryError, HistoryIndex, HistoryQuery, Result};
@@ -18,7 +17,7 @@ use crate::shared::Shared;
 const DIRECTORY_NAME: &str = "history";
 const IDLE_DELAY: Duration = Duration::from_millis(100);
 /// Ten times the customer's peak. At 1,300,000 entries/s, indexing took half of one of a verifier's four cores.
-const MAX_INDEXED_ENTRIES_PER_SECOND: u64 = 250_000;
+const MAX_INDEXED_ENTRIES_PER_SECOND: f64 = 250_000.0;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns `None` on a sequencer, whose cores limit the rate of payments.
@@ -35,10 +34,12 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
     )?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
-        let last_head = Cell::new(shared.replica.chain.get_head());
+        let read_position = || shared.replica.chain.get_head().get_end_position();
+        let mut meter = GrowthMeter { start_position: read_position(), start_time: Instant::now() };
         repeat_step(shared, "indexing the account history", || {
-            let result =
-                if is_log_busy(&shared.replica, &last_head) { Ok(false) } else { indexer.index_blocks() };
+            let must_wait = shared.replica.role == Role::Verifier
+                && meter.record_position(read_position(), Instant::now());
+            let result = if must_wait { Ok(false) } else { indexer.index_blocks() };
             shared.metrics.history_unindexed_blocks.set(indexer.count_unindexed_blocks() as i64);
             result
         })
@@ -49,18 +50,26 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
     Ok(Some(index))
 }
 
-/// Returns whether a verifier's log has grown so fast since `last_head` that indexing has to wait. Updates `last_head`.
-fn is_log_busy(replica: &Replica, last_head: &Cell<Header>) -> bool {
-    let head = replica.chain.get_head();
-    let previous = last_head.replace(head);
-    let entry_count = head.get_end_position() - previous.get_end_position();
-    let elapsed_us = (head.timestamp_us - previous.timestamp_us).max(IDLE_DELAY.as_micros() as u64);
-    replica.role == Role::Verifier
-        && entry_count.saturating_mul(1_000_000) / elapsed_us > MAX_INDEXED_ENTRIES_PER_SECOND
+/// Measures the growth of the log over at least `IDLE_DELAY`. A single step can be too short to see a block.
+struct GrowthMeter {
+    start_position: u64,
+    start_time: Instant,
+}
+
+impl GrowthMeter {
+    /// Returns whether the log has grown so fast that a verifier's indexing has to wait.
+    fn record_position(&mut self, end_position: u64, now: Instant) -> bool {
+        let (entry_count, elapsed) =
+            (end_position.saturating_sub(self.start_position), now - self.start_time);
+        if elapsed >= IDLE_DELAY {
+            *self = Self { start_position: end_position, start_time: now };
+        }
+        entry_count as f64 / elapsed.max(IDLE_DELAY).as_secs_f64() > MAX_INDEXED_ENTRIES_PER_SECOND
+    }
 }
 
 /// `run_step` returns whether more work is waiting. A failure delays history queries and nothing else.
-fn repeat_step(shared: &Shared, task: &'static str, run_step: impl Fn() -> Result<bool>) -> ! {
+fn repeat_step(shared: &Shared, task: &'static str, mut run_step: impl FnMut() -> Result<bool>) -> ! {
     lower_thread_priority();
     loop {
         let step = run_step();
@@ -130,5 +139,21 @@ impl FinalLog for PublishedLog {
     fn find_height_by_position(&self, position: u64) -> Result<u64> {
         let height = self.0.chain.find_height_by_position(position).map_err(convert_error)?;
         height.ok_or_else(|| HistoryError::Log(format!("this node does not hold position {position}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_steps_see_a_fast_log() {
+        for (entries_per_ms, expected) in [(200, false), (1000, true)] {
+            let start_time = Instant::now();
+            let mut meter = GrowthMeter { start_position: 0, start_time };
+            let record_step =
+                |ms| meter.record_position(ms * entries_per_ms, start_time + Duration::from_millis(ms));
+            assert_eq!((1..300).any(record_step), expected);
+        }
     }
 }
