@@ -47,14 +47,12 @@ pub(crate) fn is_window_full(config: &CoreConfig, unfinalized_blocks: u64) -> bo
 /// Allows as many blocks as are cut in one and a half rounds. Blocks that cost more than `spacing_us` lengthen their
 /// rounds beyond that, so their locks then set the spacing. See `journal/pipeline-depth.md`.
 fn has_capacity(config: &CoreConfig, pipeline: Pipeline, spacing_us: u64) -> bool {
-    if pipeline.pending_operations >= config.backlog_operations && !pipeline.is_congested {
-        // Under heavy load, waiting for a lock only makes the next block larger and each of its stages slower.
-        return !is_window_full(config, pipeline.unfinalized_blocks);
-    }
     let round_us = if pipeline.is_congested { 0 } else { pipeline.round_us };
     let depth = (round_us * 3 / 2).div_ceil(spacing_us.max(1)).max(BASE_UNLOCKED_BLOCKS);
     let window = config.max_unfinalized_blocks.unwrap_or(BASE_UNFINALIZED_BLOCKS.max(2 * depth));
-    pipeline.unlocked_blocks < config.max_unlocked_blocks.unwrap_or(depth)
+    // Under heavy load, waiting for a lock only makes the next block larger and each of its stages slower.
+    let has_backlog = pipeline.pending_operations >= config.backlog_operations && !pipeline.is_congested;
+    (has_backlog || pipeline.unlocked_blocks < config.max_unlocked_blocks.unwrap_or(depth))
         && pipeline.unfinalized_blocks < window.min(MAX_UNFINALIZED_BLOCKS)
 }
 
@@ -275,10 +273,10 @@ mod tests {
     }
 
     #[test]
-    fn backlog_congestion_and_settings_override_a_long_round() {
+    fn only_congestion_and_settings_override_a_long_round() {
         let pipeline = Pipeline { unlocked_blocks: 2, unfinalized_blocks: 8, round_us: 36_000, ..IDLE };
         assert!(get_default_cut_time_us(None, pipeline).is_some());
-        assert_eq!(get_default_cut_time_us(None, Pipeline { pending_operations: 8192, ..pipeline }), None);
+        assert!(get_default_cut_time_us(None, Pipeline { pending_operations: 8192, ..pipeline }).is_some());
         let congested = Pipeline { is_congested: true, unfinalized_blocks: 2, ..pipeline };
         assert_eq!(get_default_cut_time_us(None, congested), None);
         for (max_unlocked_blocks, max_unfinalized_blocks) in [(Some(2), None), (None, Some(8))] {

@@ -53,7 +53,7 @@ pub enum DisseminationMethod {
 pub struct DisseminationConfig {
     pub method: DisseminationMethod,
     /// A payload is sent directly if its size times the peer count is at most this. At 700 MB/s the
-    /// default takes 3 ms, about what a second network hop costs. A copy for each site has the same limit.
+    /// default takes 3 ms, about what a second network hop costs. Copies for each site may take twice this.
     pub max_direct_egress_bytes: usize,
     /// How long recovery shards follow the data shards, for each megabyte of payload. A node whose data
     /// shards arrive first skips decoding, but a slow relay costs this delay. See `journal/dissemination.md`.

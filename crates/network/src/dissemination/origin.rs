@@ -79,7 +79,8 @@ impl Origin {
             next_id,
             retained: VecDeque::new(),
             retained_bytes: 0,
-            max_site_egress_bytes: config.max_direct_egress_bytes,
+            // A hop between sites costs several times as much as one within a site.
+            max_site_egress_bytes: config.max_direct_egress_bytes.saturating_mul(2),
             site_policy: None,
         }
     }

@@ -20,7 +20,9 @@ const MAX_NODE_COUNT: usize = 256;
 /// A machine that stalls asks for a few payloads. One whose relays have failed asks for all.
 const MAX_REPAIRS_PER_SECOND: u64 = 16;
 /// Faulty relays delay about 100 ms of payloads before each suspension, which is then far below 1% of all.
-const SUSPENSION: Duration = Duration::from_secs(60);
+const REPAIR_SUSPENSION: Duration = Duration::from_secs(60);
+/// The relays' budgets are full again after this, and a burst has passed.
+const BUDGET_SUSPENSION: Duration = Duration::from_secs(1);
 
 pub(super) struct SitePolicy {
     /// What a relay would have left if it got a shard of every payload.
@@ -44,7 +46,7 @@ impl SitePolicy {
     pub fn admit_payload(&mut self, shard_bytes: usize, now: Instant) -> bool {
         // The margin covers the message's header, and shards that queue on their way to a relay.
         if now >= self.resume_time && !self.relay_budget.try_charge(shard_bytes * 5 / 4, now) {
-            self.resume_time = now + SUSPENSION;
+            self.resume_time = now + BUDGET_SUSPENSION;
         }
         now >= self.resume_time
     }
@@ -52,7 +54,7 @@ impl SitePolicy {
     pub fn record_repair(&mut self, now: Instant) {
         let now_us = now.saturating_duration_since(self.start).as_micros() as u64;
         if !self.repair_budget.try_charge(1, now_us) {
-            self.resume_time = now + SUSPENSION;
+            self.resume_time = now + REPAIR_SUSPENSION;
         }
     }
 }
