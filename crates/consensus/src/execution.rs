@@ -7,7 +7,7 @@ use attestlog_types::{Block, Envelope, Hash, Header};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-/// Bounds the signature verification that one block can require of a verifier, to about 100 ms of CPU.
+/// Bounds the signature verification that one block can require of a verifier, to about 40 ms of CPU with AVX2.
 pub const MAX_BLOCK_ENVELOPES: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

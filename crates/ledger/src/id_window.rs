@@ -70,6 +70,12 @@ impl IdWindow {
         self.buckets.get(&get_bucket_number(id))?.find_position(compute_key(id, &self.hasher))
     }
 
+    pub fn prefetch_id(&self, id: &TransferId) {
+        if let Some(bucket) = self.buckets.get(&get_bucket_number(id)) {
+            bucket.prefetch_key(compute_key(id, &self.hasher));
+        }
+    }
+
     /// Appends `OutOfWindow`, `Duplicate` or, for an id that is now remembered, `Committed` to `results`.
     ///
     /// This can precede the rules, because an id is remembered whatever its outcome. `operations` are whole groups.

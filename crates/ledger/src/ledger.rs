@@ -166,6 +166,12 @@ impl Ledger {
         self.ids.read().find_position(&id)
     }
 
+    /// Lets the cache misses of later calls of `find_id` with `ids` overlap.
+    pub fn prefetch_ids(&self, ids: impl Iterator<Item = TransferId>) {
+        let window = self.ids.read();
+        ids.for_each(|id| window.prefetch_id(&id));
+    }
+
     /// Returns the times that a child of the tip with `timestamp_us` admits.
     pub fn get_admitted_times(&self, timestamp_us: u64) -> AdmittedTimes {
         AdmittedTimes::new(&self.genesis, self.get_protocol_version(), timestamp_us)

@@ -130,7 +130,14 @@ impl Executor {
         let Some(ledger) = ledger_guard.as_ref().filter(|_| !envelopes.is_empty()) else { return };
         let final_signers = ledger.get_parent_signers(self.replica.chain.get_head().compute_hash()).ok();
         let mut refusals = Vec::new();
+        let get_first_id = |hashed: &HashedEnvelope| hashed.envelope.get_operations()[0].id;
+        ledger.prefetch_ids(envelopes.iter().map(|(hashed, _)| get_first_id(hashed)));
+        let sealed_end = ledger.get_tip().get_end_position();
         for (hashed, is_backlogged) in envelopes {
+            // It is probably in a block that is under way, which `check_ids` would confirm by looking up every id.
+            if ledger.find_id(get_first_id(&hashed)).is_some_and(|position| position >= sealed_end) {
+                continue;
+            }
             let signer =
                 final_signers.as_ref().and_then(|signers| signers.get_signer(hashed.envelope.get_signer()));
             let refusal = match check_ids(ledger, published_end, &hashed.envelope, &search.timestamps_us) {

@@ -209,6 +209,10 @@ impl Cluster {
         }
     }
 
+    pub fn review_new_envelopes(&mut self) {
+        self.executors.iter_mut().for_each(Executor::review_new_envelopes);
+    }
+
     /// The leader builds a child of the final block, and the others execute it.
     pub fn propose_block(&mut self, max_operations: usize) -> Arc<Block> {
         self.propose_with_required(max_operations, Vec::new())

@@ -71,3 +71,18 @@ fn final_envelope_gets_its_receipt_and_later_a_refusal() {
     }
     assert_eq!(client.list_answers(&cluster.final_blocks), [(0, Ok(1)), (1, Err(Refusal::AlreadyLogged))]);
 }
+
+#[test]
+fn envelope_that_is_reviewed_between_its_finality_and_the_next_step_gets_its_receipt() {
+    let mut cluster = Cluster::new();
+    let (mut client, envelope) = (cluster.connect_client(2, 0), cluster.sign_transfers(1));
+    // No envelope is reviewed before the first search.
+    cluster.review_envelopes();
+    client.submit_envelope(&envelope, 0).unwrap();
+    cluster.advance_time(1_000);
+    let block = cluster.propose_block(1000);
+    cluster.finalize_block(&block);
+    cluster.review_new_envelopes();
+    cluster.advance_time(1_000);
+    assert_eq!(client.list_answers(&cluster.final_blocks), [(0, Ok(1))]);
+}
