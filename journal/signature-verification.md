@@ -1,5 +1,7 @@
 # Verifying signatures from tables
 
+[signatures-without-avx512.md](signatures-without-avx512.md) extends these tables to AVX2, and changes their sizes.
+
 ## The problem
 
 With a signature on each transfer, every verifier and the leader spend ten times as long on the signature as on the rest of the transfer.
