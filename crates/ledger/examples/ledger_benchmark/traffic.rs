@@ -33,6 +33,9 @@ pub struct Mix {
     /// Makes every payment a group of one with an idempotency key.
     #[arg(long)]
     pub keys: bool,
+    /// Makes the payments of `--keys`, without the keys.
+    #[arg(long, conflicts_with = "keys")]
+    unlinked: bool,
     /// With `--keys`, the share of payments that repeat a random earlier key.
     #[arg(long, default_value_t = 0)]
     retry_percent: u32,
@@ -85,8 +88,8 @@ impl Traffic {
         let generate_envelope = |first: usize| {
             let time_us = timestamp_us - interval_us + interval_us * first as u64 / transfer_count as u64;
             let (count, time_ms) = (envelope_size.min(transfer_count - first), time_us / 1000);
-            let operations = match self.mix.keys {
-                true => (0..count).map(|_| self.generate_keyed_operation(time_ms)).collect(),
+            let operations = match self.mix.keys || self.mix.unlinked {
+                true => (0..count).map(|_| self.generate_unlinked_operation(time_ms)).collect(),
                 false => self.generate_transfers(count, time_ms),
             };
             let signer = self.random.random_range(0..SUBMITTER_COUNT);
@@ -115,7 +118,7 @@ impl Traffic {
         transfers
     }
 
-    fn generate_keyed_operation(&mut self, time_ms: u64) -> Operation {
+    fn generate_unlinked_operation(&mut self, time_ms: u64) -> Operation {
         let Mix { retry_percent, hold_percent, open_holds, hold_timeout_seconds: timeout_seconds, .. } =
             self.mix;
         let id = TransferId::new(time_ms, self.random.random());
@@ -133,7 +136,7 @@ impl Traffic {
         let key_number = if is_retry { self.random.random_range(0..self.key_count) } else { self.key_count };
         self.key_count += u64::from(!is_retry);
         let key = KeyHash(SmallRng::seed_from_u64(key_number).random());
-        Operation { idempotency_key: Some(key), ..Operation::new(id, action) }
+        Operation { idempotency_key: self.mix.keys.then_some(key), ..Operation::new(id, action) }
     }
 
     /// Unless `uniform` is set, Zipf with exponent 1, with the ranks scattered over the slots.
