@@ -1,6 +1,9 @@
 //! Proofs of equivocation, which anybody can check with the genesis alone.
 
-use attestlog_types::{Committee, DecodeError, Domain, NodeIndex, Signature, VerifyError, Vote};
+use attestlog_types::epoch::{ChainLink, EpochChain};
+use attestlog_types::{
+    Committee, DecodeError, Domain, NodeIndex, Signature, VerifyError, Vote, get_view_epoch,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Proposal;
@@ -44,6 +47,19 @@ impl Evidence {
             }
         }
         Ok(self.get_offender(committee))
+    }
+
+    /// Like `verify`, in whichever incarnation of `epochs` both statements were signed.
+    pub fn verify_in_lineage(&self, epochs: &EpochChain) -> Result<NodeIndex, EvidenceError> {
+        let verify = |chain: &EpochChain| self.verify(chain.find_committee(get_view_epoch(self.get_view()))?);
+        let mut earlier = epochs.create_candidate();
+        for link in epochs.get_links(0).into_iter().filter(|_| !epochs.get_recoveries().is_empty()) {
+            if let (ChainLink::Recovery(_), Ok(offender)) = (&link, verify(&earlier)) {
+                return Ok(offender);
+            }
+            earlier.append_link(link)?;
+        }
+        verify(epochs)
     }
 
     /// Returns the accused node, without verification.

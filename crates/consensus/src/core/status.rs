@@ -75,11 +75,12 @@ impl Core {
 
     /// Returns at least the height of every final block that this verifier has sent a `Commit` for, as of the
     /// actions of the last input. It is `None` on other roles, and while the verifier cannot know: during the
-    /// restart handshake, and as an amnesiac. The driver publishes it before it performs those actions.
+    /// restart handshake, as an amnesiac, and once stopped. The driver publishes it before it performs those actions.
     pub fn get_commit_height(&self) -> Option<u64> {
         // A former verifier answers too: its height leads a reader of an ended epoch to the boundary.
         let can_know = self.context.membership.own.role == Role::Verifier
-            && !self.protocol.rules.get_record().is_amnesiac;
+            && !self.protocol.rules.get_record().is_amnesiac
+            && !self.protocol.is_stopped();
         let (fence, sent_commit) =
             (self.protocol.rules.get_fence().filter(|_| can_know)?, self.context.outbox.get_sent_commit());
         // A lock that outranks a final block descends from it, so the highest rank gives a sufficient height.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use attestlog_consensus::recovery::{
     ApprovalError, approve_recovery, can_vote, prepare_disk_nonce, read_approved_proposal,
 };
-use attestlog_consensus::{Input, Message, Proposal, StallReason, read_stored_certificates};
+use attestlog_consensus::{Evidence, Input, Message, Proposal, StallReason, read_stored_certificates};
 use attestlog_types::record::{DiskCondition, Record, RecoveredState};
 use attestlog_types::recovery::{DiskNonce, RecoveryApproval, RecoveryProof, RecoveryProposal};
 use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{BlockBody, GenesisNode, IncarnationId, NodeIndex, Phase, Role, Vote};
+use attestlog_types::{BlockBody, GenesisNode, Hash, IncarnationId, NodeIndex, Phase, Role, Vote};
 use rand::Rng;
 
 use crate::cluster::{Cluster, MS, SECOND, create_rotating_config};
@@ -240,6 +240,21 @@ fn liar_with_a_certificate_of_a_replaced_log_does_not_stop_the_recovered_cluster
     assert!(cluster.get_height() > height, "the liar has stopped the log");
     assert!(cluster.get_view() < view);
     cluster.wait_until_healthy(SECOND);
+}
+
+#[test]
+fn evidence_outlasts_its_incarnation_but_never_spans_two() {
+    let mut cluster = Cluster::start_default(4);
+    recover_cluster(&mut cluster, 0..4);
+    let epochs = cluster.nodes[0].disk.load_epochs(&cluster.genesis);
+    let (old, new, leader) =
+        (&cluster.committee, epochs.get_latest(), cluster.committee.get_view_sequencer(5));
+    let key = &cluster.keys.node_keys[usize::from(leader)];
+    for (first, second, expected) in [(old, old, Some(leader)), (new, new, Some(leader)), (old, new, None)] {
+        let proposals =
+            [(first, 1), (second, 2)].map(|(it, byte)| Proposal::sign(it, key, 5, 9, Hash([byte; 32])));
+        assert_eq!(Evidence::Proposals(proposals).verify_in_lineage(&epochs).ok(), expected);
+    }
 }
 
 #[test]
