@@ -1,32 +1,51 @@
 # A recovered log gets its own identity
 
-**Status: designed and model-checked, not built.** `recover` still works as [protocol.md](../docs/protocol.md#recovery-when-a-third-of-the-stake-is-amnesiac) says.
+**Status: built.** [protocol.md](../docs/protocol.md#recovery) has the rules, and [disaster-recovery.md](../docs/disaster-recovery.md) the procedure.
 
-**Problem.** A signature covers the cluster id and the epoch, and `recover` changes neither. The replaced log's certificates stay valid, and can outrank the new ones.
-So about 2,500 lines in 14 files guess from timestamps which blocks were replaced, and twelve known issues remain. A plain new epoch does not help: a restore can drop
+**Problem.** Up to 0.3.0 a signature covered the cluster id and the epoch, and `recover` changed neither. The replaced log's certificates stayed valid, and could outrank the new ones.
+So about 2,500 lines in 14 files guessed from timestamps which blocks were replaced, and twelve known issues remained. A plain new epoch does not help: a restore can drop
 epochs, so the next number may exist in the replaced log.
 
 ## The design
 
 A **proposal** holds a base header with its incarnation, a start time, and the **disk nonce** of each verifier that was consulted. Its hash is the **incarnation id**. With the signatures
-of a quorum of the base's epoch it is a **recovery proof**. The id excludes the signatures, so every quorum yields the same one. Incarnation 0 encodes as today, and proofs are never pruned.
+of a quorum of the base's epoch it is a **recovery proof**. The id excludes the signatures, so every quorum yields the same one. Incarnation 0 encodes as before, and proofs are never pruned.
 
-| Rule in the model | | Without it |
+| Rule in the model | In the protocol | Without it |
 | --- | --- | --- |
-| `SignedIncarnation` | Signatures cover the id, and count only in that incarnation. | A node takes a higher block of the replaced log. |
-| `DiskNonce` | A verifier signs only a proposal that lists its nonce, which each signature and each restore replaces. | After a second disaster an old proposal is approved again, and one incarnation forks. |
-| `BaseExtendsHead` | It signs only a base that extends its lock, and stores that base first. To give up blocks, the operator restores it. | A final block is lost although no disk was. |
-| `StopBeforeSigning` | It first stops, durably, to vote and to answer freshness rounds. | The old log grows after the proof, so the list of lost payments is wrong. |
-| `LastSignature` | A proof alone moves only a verifier whose disk records that proposal as its last. It then votes at once. | Restored verifiers get an old proof with their signatures, and vote in it twice. |
-| `FreshQuorum` | Every other node or client changes its incarnation only after a freshness round of a quorum in the new one. | See below. |
-| `NoReturn` | A disk never returns to an incarnation that it has left. | Replies from different moments add up to a quorum that never existed. |
-| `RoundTimeout` | A round expires sooner than a verifier can be restored and rejoin. | The same, because a restore forgets what was left. |
-| `CurrentKeys` | A round counts only under keys that the process has not seen retired. Otherwise it is ignored and reported. | Leaked retired keys stop every node. |
-| `SurvivingHead` | A process whose head is not the base or its ancestor reports that, and stops. Any other continues by itself. | It joins two logs. |
-| `AmnesiacEntry` | A verifier that enters by a round is amnesiac. | One that was restored from an earlier incarnation votes twice. |
+| `SignedIncarnation` | Signatures cover the id. | A node takes a higher block of the replaced log. |
+| `DiskNonce` | R1 | After a second disaster an old proposal is approved again, and one incarnation forks. |
+| `BaseExtendsHead` | R2 | A final block is lost although no disk was. |
+| `StopBeforeSigning` | R3 | The old log grows after the proof, so the list of lost payments is wrong. |
+| `LastSignature` | R4 | Restored verifiers get an old proof with their signatures, and vote in it twice. |
+| `FreshQuorum` | R5 | See below. |
+| `RoundTimeout` | R5's 2 s | Replies from different moments add up to a quorum that never existed, because a restore forgets what was left. |
+| `CurrentKeys` | R5's keys | Leaked retired keys stop every node. |
+| `NoReturn` | R6 | Replies from different moments add up to a quorum that never existed. |
+| `SurvivingHead` | R7 | A process joins two logs. |
+| `AmnesiacEntry` | R8 | A verifier that was restored from an earlier incarnation votes twice. |
 
-Outside the model: no block of an incarnation is dated before its start time, and operators pay again under new ids only one id window later. Envelopes keep their digest, so a Byzantine sequencer
-could otherwise replay replaced ones.
+R9, the start time, is outside the model. Envelopes keep their digest, so a Byzantine sequencer could otherwise date a block back and replay replaced ones at any later time.
+
+## What the build changed
+
+| The design said | The code does | Why |
+| --- | --- | --- |
+| The header names the incarnation. | The certificate does. | The ledger and the executor stay unaware of recoveries, a cluster of protocol version 2 or 3 recovers like any other, and a locked block keeps its hash. A certificate grows by 32 bytes after a recovery. |
+| The base may be a lock. | The base is final, and the proposal lists the locked blocks' hashes. | A lock can be abandoned, so a final block below its height need not be its ancestor. Heights alone would have called a replaced receipt valid. |
+| A signer first stores the base. | It stores the locked blocks, and may lack the base. | The only holder can be an observer, far ahead. Ordinary catch-up fetches from it once it has entered. |
+| The restart handshake is the freshness round. | A node has one incarnation for the life of its process, the mesh refuses every other, and the round runs outside it. | No message of catch-up, streams, clocks or holdings needs a check, and no part needs a reset. Entering costs one restart. |
+| Any change of keys retires a round. | It counts if each of its quorums holds the current keys of a third of the stake. | Otherwise a restore below the change of one key in four needed a checkpoint for every client. The model only changes all keys at once. |
+
+**Rejected: a recovery as an epoch.** The code that carries epoch proofs would have carried it, but that code believes every valid proof, which `FreshQuorum` forbids. The ledger's state also holds the epoch number and
+a scheduled change. Both kinds of proof now share one list, and only `append_link` on a candidate chain accepts a recovery.
+
+**Wrong guesses in the build.**
+
+- An epoch proof was first required to have a certificate of the current incarnation. If the last locked block is a boundary, a liar who holds its earlier finality certificate could then have finalized it everywhere, with no valid proof and
+  no leader that proposes it again. Such a certificate now counts, like any other of a surviving block.
+- The entry into an incarnation was to erase the stored lock. A second recovery would then have lost the evidence for R2 until the first new lock. The lock stays, and names its incarnation.
+- The check of an epoch proof against the node's own final block looked like one of the guesses. It also exposes blocks that retired keys have forged, so it stays.
 
 ## What the model changed
 
@@ -46,7 +65,8 @@ The numbered design first failed with right clocks and no lost disk, but only be
 
 ## The model
 
-`crates/model-check/tests/recovery` runs no production code. Consensus is one step, in which a quorum with equal heads extends them; `signing_rules` checks what that stands for. The adversary picks
+`crates/model-check/tests/recovery` drives the production `IncarnationRecord`, which decides R1 to R4, R6 and R8. The round, the keys and the survival of a head are modelled, and `crates/types/tests/recovery.rs`,
+the consensus scenarios and the simulator run their code. Consensus is one step, in which a quorum with equal heads extends them; `signing_rules` checks what that stands for. The adversary picks
 every step, proposal and backup, replays every certificate and proof, and signs everything with its verifier. That covers old disks that lie, within its stake. Every stake is 1.
 
 | Property | |
@@ -59,19 +79,19 @@ every step, proposal and backup, replays every certificate and proof, and signs 
 
 | Honest + Byzantine | Blocks | Recoveries | Lost disks | Also | States | In CI |
 | --- | --- | --- | --- | --- | --- | --- |
-| 3 + 1 | 3 | 2 | | | 57,315 | yes |
-| 3 + 1 | 3 | 2 | All, twice | | 946,901 | yes |
-| 3 + 1 | 2 | 1 | One, then another | | 13,344 | yes |
-| 3 + 1 | 3 | 1 | Two | A client | 22,697 | yes |
-| 3 + 1 | 3 | 1 | Two | A client, and a change of keys to drop | 32,646 | yes |
-| 3 + 1 | 3 | 1 | | A client, and leaked retired keys | 3,250 | yes |
-| 4 + 0 | 3 | 1 | Three | One old disk runs again | 34,504 | yes |
-| 3 + 1 | 3 | 2 | One, then another | | 3,281,537 | |
-| 3 + 1 | 3 | 2 | All, twice | A client | 5,490,249 | |
-| 3 + 1 | 3 | 2 | Two, then two | A client | 7,347,598 | |
-| 4 + 0 | 3 | 2 | All | One old disk runs again | 7,993,105 | |
+| 3 + 1 | 3 | 2 | | | 50,814 | yes |
+| 3 + 1 | 3 | 2 | All, twice | | 901,100 | yes |
+| 3 + 1 | 2 | 1 | One, then another | | 12,996 | yes |
+| 3 + 1 | 3 | 1 | Two | A client | 21,273 | yes |
+| 3 + 1 | 3 | 1 | Two | A client, and a change of keys to drop | 30,829 | yes |
+| 3 + 1 | 3 | 1 | | A client, and leaked retired keys | 2,995 | yes |
+| 4 + 0 | 3 | 1 | Three | One old disk runs again | 32,854 | yes |
+| 3 + 1 | 3 | 2 | One, then another | | 3,142,831 | |
+| 3 + 1 | 3 | 2 | All, twice | A client | 5,154,180 | |
+| 3 + 1 | 3 | 2 | Two, then two | A client | 6,711,010 | |
+| 4 + 0 | 3 | 2 | All | One old disk runs again | 7,048,450 | |
 
-The tests in CI, with all counterexamples, take 10 s on one busy core, and the others 196 s. Each run must also reach its scenario, such as two unrelated recoveries or an abandoned proof.
+The tests in CI, with all counterexamples, take 17 s on one busy core, and the others 420 s. Each run must also reach its scenario, such as two unrelated recoveries or an abandoned proof.
 
 **Not modelled:** votes in flight and locks that are not final, uneven stakes, changes of membership within a run, time and replayed envelopes, archives, and liveness beyond the reachable scenarios.
 
