@@ -109,7 +109,7 @@ impl HistoryGuard {
             return;
         }
         let stated = self.poll.iter_holdings().find(|(node, _)| *node == peer);
-        replica.stated_logs.lock().extend(stated.map(|(_, it)| (peer, it.into())));
+        replica.stated_log_starts.lock().extend(stated.map(|(_, it)| (peer, it.log_start)));
         if self.is_waiting() {
             self.next_assessment_us = 0;
         }

@@ -91,10 +91,6 @@ impl FinalChain {
         self.recent.read().head
     }
 
-    pub fn get_head_proof(&self) -> FinalityProof {
-        self.recent.read().prove_head()
-    }
-
     pub(crate) fn publish_blocks(&self, blocks: &[Arc<Block>], certificate: &Certificate) {
         let Some(last) = blocks.last() else { return };
         let logged_height = self.reader.get_final_height();

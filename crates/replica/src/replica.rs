@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use attestlog_consensus::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message};
 use attestlog_ledger::{HeightPin, Ledger, SignerTable};
 use attestlog_storage::LogReader;
-use attestlog_types::holdings::StatedLog;
+use attestlog_types::holdings::LogStart;
 use attestlog_types::record::RecoveredState;
 use attestlog_types::{
     Block, Certificate, Committee, FinalityProof, Genesis, Membership, NodeIndex, Role, Vote,
@@ -33,7 +33,7 @@ pub struct Replica {
     pub(crate) streams: SharedStreams,
     pub(crate) intake_events: IntakeEvents,
     pub trace_hook: TraceHook,
-    pub stated_logs: Mutex<BTreeMap<NodeIndex, StatedLog>>,
+    pub stated_log_starts: Mutex<BTreeMap<NodeIndex, Option<LogStart>>>,
     /// States that are being downloaded, by requester and height, with the monotonic time of their last use.
     pub(crate) served_states: Mutex<BTreeMap<(Requester, u64), (HeightPin, u64)>>,
     /// The votes of the finality certificates that callers supplied most recently, newest first.
@@ -53,7 +53,7 @@ impl Replica {
             streams: SharedStreams::new(membership.own.id),
             intake_events: IntakeEvents::default(),
             trace_hook: TraceHook::default(),
-            stated_logs: Mutex::default(),
+            stated_log_starts: Mutex::default(),
             genesis,
             node: membership.own.id,
             role: membership.own.role,

@@ -206,7 +206,7 @@ fn verify_proof(
             let evidence: Evidence = decode_proof(&bytes, field)?;
             let epoch = get_view_epoch(evidence.get_view());
             epochs.find_committee(epoch).map_err(add_hint)?;
-            let offender = evidence.verify_in_lineage(&epochs)?;
+            let offender = evidence.verify_in_lineage(epochs)?;
             let committee = epochs.select_committee(SignedClaim::Epoch(epoch)).map_err(add_hint)?;
             let name = &committee.get_node(offender).name;
             json!({"kind": "equivocation", "offender": offender, "name": name, "view": evidence.get_view()})

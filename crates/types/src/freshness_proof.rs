@@ -14,7 +14,7 @@ pub const MAX_NONCES: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FreshBound {
     pub height: u64,
-    /// A log that a restore has replaced may be longer, but its blocks are older.
+    /// A log that a recovery by release 0.3.0 has replaced may be longer, but its blocks are older.
     pub timestamp_us: u64,
 }
 

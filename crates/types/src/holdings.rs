@@ -47,19 +47,6 @@ pub struct LogStart {
     pub timestamp_us: u64,
 }
 
-/// What a node remembers of a peer's last [`Holdings`], also after that statement has expired.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct StatedLog {
-    pub final_timestamp_us: u64,
-    pub start: Option<LogStart>,
-}
-
-impl From<&Holdings> for StatedLog {
-    fn from(holdings: &Holdings) -> Self {
-        Self { final_timestamp_us: holdings.final_timestamp_us, start: holdings.log_start }
-    }
-}
-
 impl Holdings {
     pub fn get_lifetime_ms(&self) -> u64 {
         self.lifetime_ms.unwrap_or(PERMANENT_LIFETIME_MS)
