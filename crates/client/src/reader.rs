@@ -42,6 +42,7 @@ pub use state::VerifiedManifest;
 
 use crate::clock::ClusterClock;
 use crate::cluster::Cluster;
+use crate::submitter::pool::EnginePool;
 use crate::{FreshnessProver, FreshnessRounds, LogChange, NodeError, ReadError};
 use accounts::AccountQueue;
 use connection::NodeConnection;
@@ -78,6 +79,7 @@ struct Shared {
     connections: Arc<Connections>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     prover: Arc<FreshnessProver<ClientTransport>>,
+    engines: EnginePool,
     rotation: AtomicUsize,
     renewal_cache: renewal::RenewalCache,
     clock: ClusterClock,
@@ -130,6 +132,7 @@ impl Reader {
             prover: FreshnessProver::new(transport.clone()),
             rounds: FreshnessRounds::new(transport),
             cluster,
+            engines: EnginePool::default(),
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             server_hasher: RandomState::new(),
             repeat_budget: hedging::RepeatBudget::new(),
@@ -163,6 +166,10 @@ impl Reader {
             entry_queue: Arc::default(),
             ..self.clone()
         }
+    }
+
+    pub(crate) fn get_engines(&self) -> &EnginePool {
+        &self.shared.engines
     }
 
     pub fn is_pinned(&self) -> bool {

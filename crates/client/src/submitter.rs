@@ -8,6 +8,7 @@ mod groups;
 pub(crate) mod keyed;
 mod old_operations;
 mod partition;
+pub(crate) mod pool;
 mod recovery;
 mod round_trip;
 mod router;
@@ -17,6 +18,7 @@ mod task;
 pub(crate) mod trace;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -25,20 +27,21 @@ use attestlog_types::{
     Envelope, MAX_ENVELOPE_OPERATIONS, NodeIndex, Operation, Signer, SignerIndex, SigningKey,
 };
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::{Outcome, ReadError, Reader, SubmitError};
 pub use connection::REMOVAL_GRACE;
+use engine::submitters::{SharedState, SubmitterId, SubmitterState};
 pub use engine::{Engine, Now};
 pub use event::{Event, EventDecoder};
 pub(crate) use groups::{is_attempt_expired, reconcile_group, reconcile_ids};
+use pool::EngineHandle;
 pub use recovery::{LookupReport, LookupRequest};
 use signers::SignerCache;
 use submission::{Content, Submission, split_groups};
-use task::{EngineTask, read_clocks};
+use task::{Command, start_engine};
 
 /// Bounds the queries that one origin's flood of retried idempotency keys has in progress.
 const MAX_FIRST_ATTEMPT_READS: usize = 256;
@@ -74,7 +77,7 @@ impl Default for SubmitterConfig {
     }
 }
 
-/// Totals since the submitter started, and its current connectivity.
+/// Totals since the submitter started, and the state of the connections, which other submitters may share.
 #[derive(Clone, Debug, Default)]
 pub struct SubmitterStatistics {
     pub envelope_count: u64,
@@ -98,8 +101,10 @@ pub struct SubmitterStatistics {
 
 /// Signs operations with one key and gets them into the log exactly once.
 ///
-/// Clones share one batch and one connection to each sequencer. When the last clone is dropped, all
-/// unresolved operations are reported as pending.
+/// Clones share one batch. When the last clone is dropped, all unresolved operations are reported as pending.
+///
+/// The submitters of one [`Reader`], runtime and `linger` share up to one task for each worker thread, and that task's
+/// connections. Each has its own envelopes, and an equal share of the connections' credit.
 #[derive(Clone)]
 pub struct Submitter {
     shared: Arc<Shared>,
@@ -112,12 +117,10 @@ struct Shared {
     reader: Reader,
     config: SubmitterConfig,
     signer: SignerIndex,
-    /// Bounded by `in_flight`.
-    submissions: mpsc::UnboundedSender<Submission>,
+    engine: Arc<EngineHandle>,
+    id: SubmitterId,
+    state: Arc<SharedState>,
     in_flight: Arc<Semaphore>,
-    statistics: Arc<Mutex<SubmitterStatistics>>,
-    revoked_origins: Arc<Mutex<BTreeSet<u64>>>,
-    is_accepting: watch::Receiver<bool>,
     signers: Arc<SignerCache>,
     runtime: Handle,
     /// By origin.
@@ -132,6 +135,29 @@ impl Submitter {
         key: SigningKey,
         config: SubmitterConfig,
     ) -> Result<Self, SubmitError> {
+        let start = || start_engine(reader, config.linger);
+        Self::start_with_engine(reader, key, config, || {
+            reader.get_engines().select_engine(config.linger, start)
+        })
+        .await
+    }
+
+    /// Like [`start`](Self::start), with a task and connections that no other submitter shares. It costs the sequencers
+    /// as much as a submitter in a process of its own.
+    pub async fn start_isolated(
+        reader: &Reader,
+        key: SigningKey,
+        config: SubmitterConfig,
+    ) -> Result<Self, SubmitError> {
+        Self::start_with_engine(reader, key, config, || start_engine(reader, config.linger)).await
+    }
+
+    async fn start_with_engine(
+        reader: &Reader,
+        key: SigningKey,
+        config: SubmitterConfig,
+        get_engine: impl FnOnce() -> Arc<EngineHandle>,
+    ) -> Result<Self, SubmitError> {
         let public_key = key.get_public_key();
         let signer = match reader.get_genesis().find_signer(&public_key) {
             Some(index) => index,
@@ -142,37 +168,22 @@ impl Submitter {
             },
         };
         reader.synchronize_clock().await;
-        let (submissions, receiver) = mpsc::unbounded_channel();
-        let signers = Arc::new(SignerCache::new(reader.clone()));
-        let epochs = reader.get_epochs();
-        let mut sequencer_order = Vec::from_iter(0..epochs.get_latest().get_sequencers().len());
-        sequencer_order.shuffle(&mut rand::rng());
-        let engine = Engine::new(&epochs, (signer, key), config, sequencer_order, read_clocks(reader));
-        let (statistics, (accepting_sender, is_accepting)) =
-            (engine.statistics.clone(), watch::channel(false));
-        let revoked_origins = engine.revoked_origins.clone();
-        let task = EngineTask {
-            engine,
-            // An outcome has its own proof, and a stale `pending` only causes another lookup.
-            reader: reader.without_rounds(),
-            signers: signers.clone(),
-            is_accepting: accepting_sender,
-            senders: Vec::new(),
-        };
-        tokio::spawn(task.run(receiver));
+        let (engine, signers) = (get_engine(), Arc::new(SignerCache::new(reader.clone())));
+        let id = engine.next_submitter_id.fetch_add(1, Ordering::Relaxed);
+        let state = SubmitterState::new((signer, key), config);
         let shared = Shared {
             reader: reader.clone(),
             config,
             signer,
-            submissions,
+            engine,
+            id,
+            state: state.shared.clone(),
             in_flight: Arc::new(Semaphore::new(config.max_in_flight_operations as usize)),
-            statistics,
-            revoked_origins,
-            is_accepting,
             signers,
             runtime: Handle::current(),
             first_attempt_reads: Mutex::default(),
         };
+        shared.send_command(Command::AddSubmitter(id, state, shared.signers.clone()));
         Ok(Self { shared: Arc::new(shared), resolves_keys: true, relay_origin: 0, deadline: None })
     }
 
@@ -223,8 +234,8 @@ impl Submitter {
     }
 
     /// Queues `operations` and returns; any thread may call it. Unless it fails, `on_outcome` is called
-    /// exactly once with each index and its outcome, in any order. It runs on the submitter's task, so
-    /// it must not block.
+    /// exactly once with each index and its outcome, in any order. It runs on a task that
+    /// submitters share, so it must not block.
     pub fn submit_with_callback(
         &self,
         operations: Vec<Operation>,
@@ -237,12 +248,16 @@ impl Submitter {
     /// Waits until a sequencer accepts envelopes. Submitting does not require it.
     pub async fn wait_until_accepting(&self) {
         // The sender lives as long as this handle, unless the runtime shuts down.
-        let _ = self.shared.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
+        let _ = self.shared.engine.is_accepting.clone().wait_for(|is_accepting| *is_accepting).await;
     }
 
     /// Stops signing, relaying and resending for `origins`, also what is queued. That is reported as pending.
     pub fn set_revoked_origins(&self, origins: BTreeSet<u64>) {
-        *self.shared.revoked_origins.lock() = origins;
+        let mut current = self.shared.state.revoked_origins.lock();
+        if *current != origins {
+            *current = origins;
+            self.shared.send_command(Command::WithdrawRevoked(self.shared.id));
+        }
     }
 
     pub fn get_reader(&self) -> &Reader {
@@ -262,7 +277,14 @@ impl Submitter {
     }
 
     pub fn get_statistics(&self) -> SubmitterStatistics {
-        self.shared.statistics.lock().clone()
+        let connections = self.shared.engine.statistics.lock().clone();
+        SubmitterStatistics {
+            has_accepting_sequencer: connections.has_accepting_sequencer,
+            accepting_sequencers: connections.accepting_sequencers,
+            unanswered_times: connections.unanswered_times,
+            last_connection_error: connections.last_connection_error,
+            ..*self.shared.state.statistics.lock()
+        }
     }
 
     fn queue_submission(
@@ -300,7 +322,18 @@ impl Submitter {
 
 type OutcomeCallback = Box<dyn FnMut(usize, Outcome) + Send>;
 
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.send_command(Command::RemoveSubmitter(self.id));
+    }
+}
+
 impl Shared {
+    fn send_command(&self, command: Command) {
+        // If the runtime has shut down, dropping a submission reports it as pending.
+        let _ = self.engine.commands.send(command);
+    }
+
     fn get_first_attempt_slots(&self, origin: u64) -> Arc<Semaphore> {
         let mut semaphores = self.first_attempt_reads.lock();
         semaphores.get(&origin).and_then(Weak::upgrade).unwrap_or_else(|| {
@@ -330,8 +363,9 @@ impl Shared {
         permit: Option<OwnedSemaphorePermit>,
     ) {
         if !content.get_operations().is_empty() {
-            // If the runtime has shut down, dropping the submission reports it as pending.
-            let _ = self.submissions.send(Submission::new(content, deadline, on_outcome, permit));
+            self.send_command(Command::Submit(Submission::new(
+                self.id, content, deadline, on_outcome, permit,
+            )));
         }
     }
 }

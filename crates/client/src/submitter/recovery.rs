@@ -8,6 +8,7 @@ use attestlog_types::{Genesis, Operation, SignerIndex, TransferId};
 use tokio::time::Instant;
 
 use super::engine::Now;
+use super::engine::submitters::SubmitterId;
 use super::router::RequestId;
 use super::submission::{Content, Part, SubmissionTable};
 use crate::outcome::LookupLimits;
@@ -103,10 +104,11 @@ enum Step {
     Resend(Part),
 }
 
-/// Lookups share requests only within a lane, so that none waits for another origin or for a slow one.
+/// Lookups share requests only within a lane, so that none waits for another submitter or origin, or for a slow one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct LaneKey {
-    origin: u64,
+    /// The submitter and the origin. `None` for lookups that have nothing unresolved.
+    source: Option<(SubmitterId, u64)>,
     is_slow: bool,
 }
 
@@ -126,6 +128,10 @@ pub struct LookupRequest {
 }
 
 impl LookupRequest {
+    pub(super) fn get_submitter(&self) -> Option<SubmitterId> {
+        self.lane.source.map(|(submitter, _)| submitter)
+    }
+
     pub(super) fn get_limits(&self) -> LookupLimits {
         LookupLimits { deadline: None, ends_at_quorum: !self.lane.is_slow }
     }
@@ -228,11 +234,12 @@ impl Recovery {
     pub fn pop_request(&mut self, submissions: &SubmissionTable) -> Option<LookupRequest> {
         for lookup in self.queued.drain(..) {
             // A refused envelope is looked up as a whole, in the lane of its first origin.
-            let find_origin =
-                |part: &Part| Some(submissions.get_unresolved(part)?.content.get_origin(part.range.start));
-            let origin = lookup.parts.iter().find_map(find_origin).unwrap_or_default();
+            let source = lookup.parts.iter().find_map(|part| {
+                let submission = submissions.get_unresolved(part)?;
+                Some((submission.submitter, submission.content.get_origin(part.range.start)))
+            });
             self.lanes
-                .entry(LaneKey { origin, is_slow: lookup.is_slow })
+                .entry(LaneKey { source, is_slow: lookup.is_slow })
                 .or_default()
                 .queued
                 .push_back(lookup);

@@ -11,16 +11,16 @@ use crate::{ReadError, Reader};
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(super) struct SignerCache {
-    reader: Reader,
-    /// The latest verified table.
-    signers: parking_lot::RwLock<Vec<Signer>>,
+    pub reader: Reader,
+    /// The latest verified table, once one has replaced that of the genesis.
+    signers: parking_lot::RwLock<Option<Vec<Signer>>>,
     /// When the table was last requested, and the result. Concurrent calls share a read through this lock.
     last_read: tokio::sync::Mutex<Option<(Instant, Result<(), ReadError>)>>,
 }
 
 impl SignerCache {
     pub fn new(reader: Reader) -> Self {
-        Self { signers: reader.get_genesis().signers.clone().into(), reader, last_read: Default::default() }
+        Self { signers: None.into(), reader, last_read: Default::default() }
     }
 
     /// Returns whether a final state, at or below the floor height, proves that the signer is revoked.
@@ -36,7 +36,10 @@ impl SignerCache {
         is_sufficient: impl Fn(&Signer) -> bool,
     ) -> Result<Option<Signer>, ReadError> {
         let call_time = Instant::now();
-        let find_signer = || self.signers.read().get(usize::from(index)).copied();
+        let find_signer = || {
+            let signers = self.signers.read();
+            signers.as_ref().unwrap_or(&self.reader.get_genesis().signers).get(usize::from(index)).copied()
+        };
         if let Some(signer) = find_signer().filter(is_sufficient) {
             return Ok(Some(signer));
         }
@@ -49,7 +52,7 @@ impl SignerCache {
         }
         let request_time = Instant::now();
         let result =
-            self.reader.read_manifest(None).await.map(|it| *self.signers.write() = it.manifest.signers);
+            self.reader.read_manifest(None).await.map(|it| *self.signers.write() = Some(it.manifest.signers));
         *last_read = Some((request_time, result.clone()));
         result.map(|()| find_signer())
     }

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use attestlog_types::{Envelope, Operation};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use super::engine::submitters::SubmitterId;
 use super::groups::GroupCollector;
 use crate::{Outcome, PendingCause};
 
@@ -56,6 +58,7 @@ impl Content {
 
 /// One call. Dropping it reports its unresolved operations as pending, so each gets exactly one outcome.
 pub(super) struct Submission {
+    pub submitter: SubmitterId,
     pub content: Content,
     pub deadline: Instant,
     pub cause: PendingCause,
@@ -70,6 +73,7 @@ pub(super) struct Submission {
 
 impl Submission {
     pub fn new(
+        submitter: SubmitterId,
         content: Content,
         deadline: Instant,
         on_outcome: Box<dyn FnMut(usize, Outcome) + Send>,
@@ -79,6 +83,7 @@ impl Submission {
         let (is_resolved, cause) = (vec![false; unresolved_count], PendingCause::NoSequencer);
         let groups = GroupCollector::default();
         Self {
+            submitter,
             content,
             deadline,
             cause,
@@ -99,7 +104,10 @@ impl Submission {
         self.unresolved_count -= 1;
         // A caller that has all its outcomes must find the capacity free again.
         self.permit.take_if(|_| self.unresolved_count == 0);
-        self.groups.add_outcome(self.content.get_operations(), index, outcome, &mut self.on_outcome);
+        // A panic must not end the task, which other submitters share. The panic hook reports it.
+        let mut on_outcome =
+            |index, outcome| drop(catch_unwind(AssertUnwindSafe(|| (self.on_outcome)(index, outcome))));
+        self.groups.add_outcome(self.content.get_operations(), index, outcome, &mut on_outcome);
     }
 
     /// Takes a lookup's finding that the id at `index` has no outcome yet. Ids before `first_time_ms` are past
@@ -190,6 +198,12 @@ impl SubmissionTable {
         }
     }
 
+    pub fn remove_submitter(&mut self, submitter: SubmitterId) {
+        for (id, submission) in self.submissions.extract_if(.., |_, it| it.submitter == submitter) {
+            self.deadlines.remove(&(submission.deadline, id));
+        }
+    }
+
     pub fn set_cause(&mut self, parts: &[Part], cause: &PendingCause) {
         for part in parts {
             self.update(part.submission_id, |submission| submission.cause = cause.clone());
@@ -235,7 +249,7 @@ mod tests {
             let content = Content::Unsigned(vec![Operation::new_transfer(generate_id(), 1, 2, 5)].into());
             let sender = sender.clone();
             let on_outcome = Box::new(move |_, _| sender.send(seconds).unwrap());
-            table.insert(Submission::new(content, get_time(seconds), on_outcome, None))
+            table.insert(Submission::new(0, content, get_time(seconds), on_outcome, None))
         });
         table.update(parts[2].submission_id, |submission| submission.resolve_operation(0, Outcome::Expired));
         assert_eq!(table.get_next_deadline(), Some(get_time(3)));
