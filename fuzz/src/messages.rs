@@ -143,7 +143,7 @@ fn create_client_frames() -> Vec<Vec<u8>> {
         })
     };
     let requests = [
-        ClientRequest::Submit { request_id: 1, backlog_weight: 100, envelope },
+        ClientRequest::Submit { request_id: 1, backlog: 100.into(), envelope },
         ClientRequest::Query { request_id: 2, min_height: 3, query: Query::Lookup { ids } },
     ];
     requests.iter().map(encode_value).chain(answers.map(encode_reply)).collect()

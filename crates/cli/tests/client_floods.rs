@@ -52,7 +52,7 @@ async fn scope_precedes_decoding_and_forgeries_are_refused_on_arrival_and_thrott
         let operations =
             vec![Operation::new_transfer(TransferId::new(time_ms, request_id.into()), 1, 2, 1); 8192];
         let envelope = Envelope::sign(&genesis, 0, &SigningKey::from_seed([7; 32]), operations).unwrap();
-        encode_frame(&ClientRequest::Submit { request_id, backlog_weight: 0, envelope })
+        encode_frame(&ClientRequest::Submit { request_id, backlog: 0.into(), envelope })
     };
     let [read_token, relay_token] = ["read", "relay"].map(|scope| {
         cluster.0.expect_success(&format!("token create {scope}er --scopes {scope} --dir cluster"))

@@ -27,7 +27,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::task::Waker;
 
-use attestlog_types::wire::{Availability, Refusal};
+use attestlog_types::wire::{Availability, ClientBacklog, Refusal};
 use attestlog_types::{Hash, NodeIndex};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -181,12 +181,11 @@ impl Intake {
         &mut self,
         client: ClientId,
         request_id: u64,
-        backlog_weight: u32,
+        backlog: impl Into<ClientBacklog>,
         mut hashed: Arc<HashedEnvelope>,
     ) -> Result<(), Refusal> {
         let (weight, was_queue_empty) = (hashed.get_weight(), self.queue.is_empty());
-        let (request, is_bulk) =
-            self.credits.admit_request(client, request_id, weight, backlog_weight as usize)?;
+        let (request, is_bulk) = self.credits.admit_request(client, request_id, weight, backlog.into())?;
         Arc::make_mut(&mut hashed).is_bulk = is_bulk;
         if self.credits.needs_credit(client) {
             self.list_answers(client);

@@ -181,6 +181,11 @@ impl MockCluster {
         node.senders.drain(..).for_each(|sender| sender.close());
     }
 
+    /// Counts the connections since the last `restart_node`.
+    pub fn get_connection_count(&self, node: NodeIndex) -> usize {
+        self.lock_node(node).senders.len()
+    }
+
     pub fn get_submit_count(&self, node: NodeIndex) -> usize {
         self.lock_node(node).submit_count
     }

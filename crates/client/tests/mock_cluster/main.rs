@@ -15,6 +15,7 @@ mod linked_groups;
 mod reads;
 mod restored_log;
 mod retries;
+mod shared_submitters;
 mod shed_queries;
 mod silent_nodes;
 mod split_requests;

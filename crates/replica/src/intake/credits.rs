@@ -1,10 +1,10 @@
 //! A sequencer's client connections, and how much each may have in flight.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use attestlog_types::wire::{Availability, Refusal, ServerMessage, encode_frame};
+use attestlog_types::wire::{Availability, ClientBacklog, Refusal, ServerMessage, encode_frame};
 use bytes::Bytes;
 
 use super::Request;
@@ -19,6 +19,9 @@ pub type TokenId = u64;
 const MAX_GROWTH_FACTOR: usize = 4;
 /// A grant of this weight fills packets well enough, whatever the connection has in flight.
 const SUFFICIENT_GRANT: usize = 1024;
+/// The levels are computed again after one request or answer for this many active connections, so that the work for an
+/// envelope does not grow with their number.
+const CONNECTIONS_PER_CHANGE: usize = 16;
 
 /// The sending half of a client connection. It must not block.
 pub trait ClientSink: Send + Sync {
@@ -49,14 +52,32 @@ struct Token {
     connection_count: usize,
     /// Includes that of closed connections, so that reconnecting earns no credit.
     unanswered_weight: usize,
-    /// The most that one of its connections may have unanswered.
-    level: usize,
+}
+
+/// The most that one connection may have unanswered.
+#[derive(Default)]
+struct Levels {
+    total_credit: usize,
+    /// For the tokens that had any demand, and for the others.
+    by_token: BTreeMap<TokenId, usize>,
+    default: usize,
+    /// The requests and answers since they were computed.
+    change_count: usize,
+}
+
+impl Levels {
+    fn get_level(&self, token: TokenId) -> usize {
+        self.by_token.get(&token).copied().unwrap_or(self.default)
+    }
 }
 
 pub(super) struct Credits {
     limits: IntakeLimits,
     connections: BTreeMap<ClientId, Connection>,
+    /// Includes every connection with unanswered weight or a backlog.
+    active_clients: BTreeSet<ClientId>,
     tokens: BTreeMap<TokenId, Token>,
+    levels: Levels,
     next_client_id: ClientId,
     availability: Availability,
 }
@@ -81,7 +102,9 @@ impl Credits {
         Self {
             limits,
             connections: BTreeMap::new(),
+            active_clients: BTreeSet::new(),
             tokens: BTreeMap::new(),
+            levels: Levels::default(),
             next_client_id: 0,
             availability: Availability::default(),
         }
@@ -110,8 +133,18 @@ impl Credits {
 
     pub fn remove_client(&mut self, client: ClientId) {
         if let Some(connection) = self.connections.remove(&client) {
-            self.tokens.entry(connection.token).or_default().connection_count -= 1;
+            self.active_clients.remove(&client);
+            self.reduce_token(connection.token, |token| token.connection_count -= 1);
         }
+    }
+
+    fn reduce_token(&mut self, id: TokenId, reduce: impl FnOnce(&mut Token)) {
+        let token = self.tokens.entry(id).or_default();
+        reduce(token);
+        if token.connection_count == 0 && token.unanswered_weight == 0 {
+            self.tokens.remove(&id);
+        }
+        self.levels.change_count += 1;
     }
 
     pub fn get_sink(&self, client: ClientId) -> Option<&Arc<dyn ClientSink>> {
@@ -144,7 +177,7 @@ impl Credits {
         client: ClientId,
         request_id: u64,
         weight: usize,
-        backlog_weight: usize,
+        ClientBacklog { weight: backlog_weight, is_of_others }: ClientBacklog,
     ) -> Result<(Request, bool), Refusal> {
         let connection = self.connections.get_mut(&client).ok_or(Refusal::NotSequencer)?;
         let token = self.tokens.entry(connection.token).or_default();
@@ -154,19 +187,22 @@ impl Credits {
         {
             return Err(Refusal::ExceedsCredit);
         }
-        connection.backlog_weight = backlog_weight;
+        self.active_clients.insert(client);
+        self.levels.change_count += 1;
+        connection.backlog_weight = backlog_weight as usize;
         connection.unanswered_weight += weight;
         token.unanswered_weight += weight;
-        let is_backlogged = backlog_weight as u64
-            > connection.credit.saturating_sub(connection.received_weight)
-            || token.unanswered_weight > self.limits.get_max_overtaking_token_weight();
+        let is_flooding =
+            token.unanswered_weight > self.limits.get_max_overtaking_token_weight(self.levels.total_credit);
+        let is_backlogged = is_flooding
+            || u64::from(backlog_weight) > connection.credit.saturating_sub(connection.received_weight);
         connection.backlogged_count += usize::from(is_backlogged);
         let request = Request { client, token: connection.token, request_id, weight, is_backlogged };
-        Ok((request, connection.backlogged_count > 0))
+        Ok((request, is_flooding || (connection.backlogged_count > 0 && !is_of_others)))
     }
 
     pub fn release_request(&mut self, request: &Request) {
-        self.tokens.entry(request.token).or_default().unanswered_weight -= request.weight;
+        self.reduce_token(request.token, |token| token.unanswered_weight -= request.weight);
         if let Some(connection) = self.connections.get_mut(&request.client) {
             connection.unanswered_weight -= request.weight;
             connection.backlogged_count -= usize::from(request.is_backlogged);
@@ -175,49 +211,53 @@ impl Credits {
 
     /// Divides `total_credit` by max-min fairness, among the tokens and then among each token's connections.
     pub fn update_levels(&mut self, total_credit: usize) {
-        self.tokens.retain(|_, token| token.connection_count > 0 || token.unanswered_weight > 0);
+        if CONNECTIONS_PER_CHANGE * (self.levels.change_count + 1) < self.active_clients.len()
+            && total_credit.abs_diff(self.levels.total_credit) <= total_credit / 16
+        {
+            return;
+        }
         let mut demands = BTreeMap::<TokenId, Vec<usize>>::new();
-        for connection in self.connections.values() {
+        self.active_clients.retain(|client| {
+            let connection = &self.connections[client];
             let demand = connection.unanswered_weight + connection.backlog_weight;
-            demands.entry(connection.token).or_default().extend((demand > 0).then_some(demand));
-        }
-        let token_level =
-            compute_fair_level(demands.values().map(|it| it.iter().sum()).collect(), total_credit);
-        for (token, demands) in demands {
-            self.tokens.entry(token).or_default().level = compute_fair_level(demands, token_level);
-        }
+            if demand > 0 {
+                demands.entry(connection.token).or_default().push(demand);
+            }
+            demand > 0
+        });
+        let default = compute_fair_level(demands.values().map(|it| it.iter().sum()).collect(), total_credit);
+        let by_token =
+            demands.into_iter().map(|(token, demands)| (token, compute_fair_level(demands, default)));
+        self.levels = Levels { total_credit, by_token: by_token.collect(), default, change_count: 0 };
     }
 
     pub fn list_waiting_clients(&self) -> Vec<ClientId> {
-        self.connections
-            .iter()
-            .filter(|(_, it)| it.unanswered_weight > 0)
-            .map(|(client, _)| *client)
-            .collect()
+        let is_waiting = |client: &ClientId| self.connections[client].unanswered_weight > 0;
+        self.active_clients.iter().copied().filter(is_waiting).collect()
     }
 
-    fn get_spare_credit(&self, token: &Token) -> usize {
-        self.limits.get_spare_credit() / (self.tokens.len() * token.connection_count).max(8)
+    fn get_spare_credit(&self, token: TokenId) -> usize {
+        self.limits.get_spare_credit(self.tokens.len() * self.tokens[&token].connection_count)
     }
 
     /// Whether a grant should not wait for the next receipt. A burst would otherwise stall for a round of consensus.
     pub fn needs_credit(&self, client: ClientId) -> bool {
         let connection = &self.connections[&client];
-        let token = &self.tokens[&connection.token];
+        let token = connection.token;
         let (used, spare) = (connection.unanswered_weight, self.get_spare_credit(token));
         let is_nearly_spent = connection.credit < connection.received_weight + (used.max(spare) / 2) as u64;
-        connection.backlog_weight > 0 || (is_nearly_spent && token.level >= 2 * used + spare)
+        connection.backlog_weight > 0 || (is_nearly_spent && self.levels.get_level(token) >= 2 * used + spare)
     }
 
     /// Returns the new credit of `client` if it has grown. The caller must send it.
     pub fn grant_credit(&mut self, client: ClientId) -> Option<u64> {
-        let token = &self.tokens[&self.connections.get(&client)?.token];
+        let token = self.connections.get(&client)?.token;
         let spare = self.get_spare_credit(token);
         let connection = self.connections.get_mut(&client)?;
         let requested =
             connection.backlog_weight.min(MAX_GROWTH_FACTOR * connection.unanswered_weight.max(spare));
         let room = (spare + requested.max(connection.unanswered_weight))
-            .min(token.level.saturating_sub(connection.unanswered_weight));
+            .min(self.levels.get_level(token).saturating_sub(connection.unanswered_weight));
         // A backlog would follow each small grant in a packet of its own, and so would each receipt.
         if room < connection.backlog_weight.min(connection.unanswered_weight / 2).min(SUFFICIENT_GRANT) {
             return None;
@@ -251,7 +291,7 @@ mod tests {
             (Credits::new(limits), IntakeLimits::get_total_credit(limits.get_max_window()));
         let is_bulk = |token| {
             let client = credits.add_client(Arc::new(DiscardingSink), token, weight);
-            let (_, is_bulk) = credits.admit_request(client, 0, weight, 0).unwrap();
+            let (_, is_bulk) = credits.admit_request(client, 0, weight, ClientBacklog::default()).unwrap();
             credits.remove_client(client);
             is_bulk
         };

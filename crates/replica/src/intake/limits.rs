@@ -48,18 +48,24 @@ impl Default for IntakeLimits {
 }
 
 impl IntakeLimits {
-    /// Four streams of this size hold what 2,000,000 operations a second have in flight.
+    /// One stream of this size holds what 2,000,000 weight a second has in flight across sites.
     pub(super) fn get_max_window(&self) -> usize {
-        3 * self.block_operations.max(16 * ENVELOPE_WEIGHT)
+        9 * self.get_initial_window()
     }
 
+    /// It suffices for the promised load, so no other leader can shrink a window below it.
     pub(super) fn get_initial_window(&self) -> usize {
-        self.get_max_window() / 3
+        self.block_operations.max(16 * ENVELOPE_WEIGHT)
     }
 
     /// Four streams of this size take two cores 150 ms.
     pub(super) fn get_min_window(&self) -> usize {
-        self.get_max_window() / 16
+        3 * self.get_initial_window() / 16
+    }
+
+    /// A sequencer's capacity is measured over about this much of the last blocks.
+    pub(super) fn get_history_weight(&self) -> usize {
+        3 * self.get_initial_window()
     }
 
     /// Returns the sum of all credits. The quarter beyond the window refills it while receipts travel.
@@ -67,20 +73,21 @@ impl IntakeLimits {
         window + window / 4
     }
 
-    /// Returns the sum of the credits that connections hold without having asked, so that they can send at once.
-    pub(super) fn get_spare_credit(&self) -> usize {
-        self.get_max_window() / 2
+    /// Returns the credit that each of `connection_count` connections holds without having asked, so that it can send at
+    /// once. The least holds a few payments, which would otherwise each need a grant and its packet.
+    pub(super) fn get_spare_credit(&self, connection_count: usize) -> usize {
+        3 * self.get_initial_window() / 2 / connection_count.clamp(8, 256)
     }
 
     /// Beyond this, the idle connections of a token lose their right to one envelope of any size.
     pub(super) fn get_max_token_weight(&self) -> usize {
-        8 * self.get_max_window().max(MAX_ENVELOPE_WEIGHT)
+        8 * (3 * self.get_initial_window()).max(MAX_ENVELOPE_WEIGHT)
     }
 
     /// A token holds more only through the envelopes that idle connections send without credit. It then has a backlog,
     /// whatever they state, and must not overtake the tokens that state theirs.
-    pub(super) fn get_max_overtaking_token_weight(&self) -> usize {
-        2 * Self::get_total_credit(self.get_max_window())
+    pub(super) fn get_max_overtaking_token_weight(&self, total_credit: usize) -> usize {
+        2 * total_credit.max(Self::get_total_credit(3 * self.get_initial_window()))
     }
 
     /// With the queue, it holds 5 s of the promised load in the larger envelopes of a stall.
@@ -96,7 +103,7 @@ impl IntakeLimits {
     /// The promised 25,000 transfers a second, in envelopes of three, weigh 150,000, and the default block has 32,768
     /// operations. The rest clears a backlog.
     pub(super) fn get_promised_weight_per_second(&self) -> u64 {
-        5 * self.get_max_window() as u64 / 3
+        5 * self.get_initial_window() as u64
     }
 
     /// A leader never lowers its block limit to less than twice this.

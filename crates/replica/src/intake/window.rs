@@ -1,8 +1,8 @@
 //! How much of its own stream a sequencer may have in flight. See `journal/intake-credits.md`.
 //!
 //! The window holds what the cluster finalizes of the stream in the target latency, or an equal share of all streams if
-//! that is more. Light traffic says nothing about that, and leaves it unchanged. Only this sequencer's own terms shrink
-//! it, because a liar can delay anything in its.
+//! that is more. Light traffic says nothing about that, and leaves it unchanged. A liar can delay anything in its terms, so
+//! only this sequencer's own terms shrink it below the initial size.
 
 use super::limits::{
     BACKLOG_EXECUTION_US, IntakeLimits, MAX_LAG_US, MAX_TARGET_LATENCY_US, PRIORITY_DELAY_US,
@@ -79,7 +79,7 @@ impl Window {
 
     /// A block counts by its weight, because the time of a small one is mostly a fixed cost.
     pub fn record_execution_time(&mut self, block_weight: usize, duration_us: u64) {
-        let (weight, history_weight) = (block_weight as f64, self.limits.get_max_window() as f64);
+        let (weight, history_weight) = (block_weight as f64, self.limits.get_history_weight() as f64);
         let add_block =
             |sum: f64, value: f64| sum * history_weight / (history_weight + weight) + weight * value;
         self.executed_weight = add_block(self.executed_weight, weight);
@@ -107,15 +107,22 @@ impl Window {
         // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
         // equal share a small window would keep shrinking beside a large one.
         let served_weight = sample.stream_weight.max(sample.final_weight / self.sequencer_count) as u64;
-        let estimate_size = |latency_us: u64| {
+        let estimate_size = |target_us: u64, latency_us: u64| {
             ((served_weight * target_us / latency_us.max(1)) as usize).clamp(min_size, max_size)
         };
+        // Under a slow leader the latency would otherwise pass the clients' retry timeout, and they would copy everything.
+        let max_latency_us = target_us.max(MAX_TARGET_LATENCY_US + self.block_interval_us);
+        let mut limit =
+            estimate_size(max_latency_us, sample.latency_us).max(self.limits.get_initial_window());
+        if sample.own_term_us > target_us {
+            limit = limit.min(estimate_size(target_us, sample.own_term_us));
+        }
         // A whole window of samples moves the size most of the way up, but half as far down, so that a pause costs little.
         let scale_step = |distance: usize| (distance * sample.weight).div_ceil(size).min(distance);
-        if sample.own_term_us > target_us && estimate_size(sample.own_term_us) < size {
-            self.size = size - scale_step((size - estimate_size(sample.own_term_us)) / 2);
+        if limit < size && (sample.own_term_us > target_us || sample.latency_us > max_latency_us) {
+            self.size = size - scale_step((size - limit) / 2);
         } else {
-            self.size += scale_step(estimate_size(sample.latency_us).saturating_sub(self.size));
+            self.size += scale_step(estimate_size(target_us, sample.latency_us).saturating_sub(size));
         }
     }
 }
@@ -167,9 +174,33 @@ mod tests {
     }
 
     #[test]
+    fn slow_leader_shrinks_a_large_window_until_the_latency_is_below_the_retry_timeout() {
+        for (weight_per_second, expected) in [(200_000, 60_000), (1_000, LIMITS.get_initial_window())] {
+            let mut window = Window { size: LIMITS.get_max_window(), ..create_window() };
+            for _ in 0..5_000 {
+                let stream_weight = window.size;
+                let (final_weight, latency_us) =
+                    (4 * stream_weight, stream_weight as u64 * 1_000_000 / weight_per_second);
+                window.record_sample(Sample {
+                    weight: 1_000,
+                    stream_weight,
+                    final_weight,
+                    latency_us,
+                    own_term_us: 0,
+                });
+            }
+            assert!(
+                window.size.abs_diff(expected) <= expected / 50,
+                "{} at {weight_per_second}/s",
+                window.size
+            );
+        }
+    }
+
+    #[test]
     fn latency_of_distant_sites_does_not_shrink_it() {
         let mut window = create_window();
-        for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(500) {
+        for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(1_500) {
             let stream_weight = window.size;
             record_own_sample(&mut window, 1_000, stream_weight, latency_us);
         }
@@ -180,7 +211,7 @@ mod tests {
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = create_window();
         for (idle_ms, rate, expected) in
-            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 98_304)]
+            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 294_912)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");

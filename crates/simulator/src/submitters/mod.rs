@@ -247,14 +247,12 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
         return world.schedule_event(PAUSE_POLL_INTERVAL_US, event);
     }
     let Some(runtime) = process.runtime.as_mut() else { return };
-    let Ok(ClientRequest::Submit { request_id, backlog_weight, envelope }) = borsh::from_slice(&frame) else {
+    let Ok(ClientRequest::Submit { request_id, backlog, envelope }) = borsh::from_slice(&frame) else {
         // A submitter sends only envelopes and pings.
         return sink.send_frames(vec![encode_frame(&ServerMessage::Pong)]);
     };
     let (submitter, index) = (sink.id.submitter, process.machine.index);
-    world.print_trace(format_args!(
-        "process {index} <- submitter {submitter}: {request_id}, {backlog_weight}"
-    ));
+    world.print_trace(format_args!("process {index} <- submitter {submitter}: {request_id}, {backlog:?}"));
     let refuse =
         |refusal| sink.send_frames(vec![encode_frame(&ServerMessage::Refused { request_id, refusal })]);
     match process.machine.treat_envelope(world, &envelope) {
@@ -266,7 +264,7 @@ fn admit_request(world: &mut World, process: &mut Process, client: ClientId, sin
         Treatment::Drop => return,
     }
     let hashed = HashedEnvelope::new(envelope);
-    let admission = runtime.replica.intake.lock().submit_envelope(client, request_id, backlog_weight, hashed);
+    let admission = runtime.replica.intake.lock().submit_envelope(client, request_id, backlog, hashed);
     admission.unwrap_or_else(refuse);
     runtime.schedule_intake_step(&process.machine, world);
 }

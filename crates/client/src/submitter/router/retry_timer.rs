@@ -14,6 +14,8 @@ const SLACK: Duration = Duration::from_millis(10);
 const HEDGE_SLACK: Duration = Duration::from_millis(2);
 /// The peak latency moves a sixteenth of the way to a lower sample, at most once in this time.
 const DECAY_INTERVAL: Duration = Duration::from_millis(25);
+/// The mean takes at most one sample in this time.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct RetryTimer {
     block_interval: Duration,
@@ -23,6 +25,7 @@ pub(super) struct RetryTimer {
     next_decay_time: Option<Instant>,
     /// A moving average, and its lowest value. Each slowdown raises that, so that a lasting one becomes normal.
     mean_latency: Option<(Duration, Duration)>,
+    next_sample_time: Option<Instant>,
 }
 
 impl RetryTimer {
@@ -34,6 +37,7 @@ impl RetryTimer {
             peak_latency: INITIAL_PEAK_LATENCY + block_interval,
             next_decay_time: None,
             mean_latency: None,
+            next_sample_time: None,
         }
     }
 
@@ -60,6 +64,11 @@ impl RetryTimer {
             self.next_decay_time = Some(now + DECAY_INTERVAL);
             self.peak_latency -= (self.peak_latency - latency) / 16;
         }
+        // The receipts of one block would otherwise replace the mean with the latency of its newest envelopes.
+        if self.next_sample_time > Some(now) {
+            return false;
+        }
+        self.next_sample_time = Some(now + SAMPLE_INTERVAL);
         let (mean, lowest) = self.mean_latency.unwrap_or((latency, latency));
         let mean = (7 * mean + latency.min(2 * mean + HEDGE_SLACK)) / 8;
         // A sudden delay may be the whole cluster's, and the next origin may be its cause. A hedge shows which it is.

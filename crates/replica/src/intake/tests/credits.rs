@@ -16,7 +16,7 @@ fn envelope_beyond_the_credit_is_refused_until_receipts_renew_it() {
     let mut client = cluster.connect_client(1, 0);
     spend_credit(&mut cluster, &mut client);
     let (admitted_count, excess) = (client.submissions.len(), cluster.sign_transfers(1));
-    assert_eq!(admitted_count * UNIT_WEIGHT, LIMITS.get_spare_credit() / 8);
+    assert_eq!(admitted_count * UNIT_WEIGHT, LIMITS.get_spare_credit(1));
     assert_eq!(client.submit_envelope(&excess, 0), Err(Refusal::ExceedsCredit));
     assert_eq!(cluster.commit_block(1000).len(), admitted_count);
     assert!(client.get_unused_credit() >= admitted_count * UNIT_WEIGHT);
