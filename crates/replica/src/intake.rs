@@ -85,6 +85,9 @@ pub struct Intake {
     node: NodeIndex,
     limits: IntakeLimits,
     credits: Credits,
+    /// As the driver has set it.
+    availability: Availability,
+    is_busy_leader: bool,
     /// The lowest sum of the credits since all waiting clients were last granted theirs.
     announced_credit: usize,
     /// By hash, the envelopes of this sequencer's clients that lack an answer.
@@ -122,6 +125,8 @@ impl Intake {
             node,
             limits,
             credits: Credits::new(limits),
+            availability: Availability::default(),
+            is_busy_leader: false,
             announced_credit: 0,
             open_envelopes: HashMap::default(),
             queue: FairQueue::default(),
@@ -163,7 +168,18 @@ impl Intake {
 
     /// The next step tells every client about a change, idle ones too.
     pub fn set_availability(&mut self, availability: Availability) {
-        for client in self.credits.set_availability(availability) {
+        self.availability = availability;
+        self.update_availability();
+    }
+
+    /// A leader whose stream has filled is `Slow` until its term ends, so that standbys of its site take its clients.
+    fn update_availability(&mut self) {
+        let is_loaded = self.own_stream.get_weight() >= self.limits.get_busy_stream_weight();
+        self.is_busy_leader = self.own_stream.is_leading && (self.is_busy_leader || is_loaded);
+        let is_slow = self.is_busy_leader && self.availability == Availability::Normal;
+        for client in
+            self.credits.set_availability(if is_slow { Availability::Slow } else { self.availability })
+        {
             self.list_answers(client);
         }
     }

@@ -9,7 +9,7 @@ use attestlog_types::NodeIndex;
 use attestlog_types::wire::{
     Answer, BlockSelector, ClientRequest, Query, QueryError, QueryReply, ServerMessage, encode_frame,
 };
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::event::{Event, EventDecoder};
@@ -46,6 +46,8 @@ pub(super) struct SequencerConnection {
     /// The index among the sequencers, which tags each event.
     pub index: usize,
     pub events: mpsc::Sender<(usize, ConnectionEvent)>,
+    /// Changes when the engine sends an envelope.
+    pub activity: watch::Receiver<()>,
 }
 
 impl SequencerConnection {
@@ -97,7 +99,7 @@ impl SequencerConnection {
         let meter = RoundTripMeter::default();
         tokio::select! {
             result = self.forward_messages(&mut connection.reader, &meter) => result,
-            never = meter.send_pings(&connection.sender) => Ok(never),
+            never = meter.send_pings(&connection.sender, self.activity.clone()) => Ok(never),
         }
     }
 

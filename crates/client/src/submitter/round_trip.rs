@@ -5,6 +5,7 @@ use std::time::Duration;
 use attestlog_network::FrameSender;
 use attestlog_types::wire::{ClientRequest, encode_frame};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 /// The interval doubles from the first to the last, because a busy start can delay the first answers. Three of the
@@ -18,8 +19,12 @@ pub(super) struct RoundTripMeter {
 }
 
 impl RoundTripMeter {
-    /// Never returns.
-    pub async fn send_pings(&self, sender: &FrameSender) -> std::convert::Infallible {
+    /// Never returns. After the first pings, each one waits until `activity` shows that the engine has sent an envelope.
+    pub async fn send_pings(
+        &self,
+        sender: &FrameSender,
+        mut activity: watch::Receiver<()>,
+    ) -> std::convert::Infallible {
         let mut interval = MIN_PING_INTERVAL;
         loop {
             self.sent_time.lock().get_or_insert_with(|| {
@@ -30,6 +35,10 @@ impl RoundTripMeter {
             // The clients of one process would otherwise ping together.
             sleep(interval.mul_f32(rand::random_range(0.75..1.0))).await;
             interval = (interval * 2).min(MAX_PING_INTERVAL);
+            if interval == MAX_PING_INTERVAL {
+                // The sender is dropped only together with this task.
+                let _ = activity.changed().await;
+            }
         }
     }
 

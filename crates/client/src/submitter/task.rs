@@ -38,6 +38,7 @@ struct EngineTask {
     /// Each has the reader of its submitter.
     signer_caches: BTreeMap<SubmitterId, Arc<SignerCache>>,
     is_accepting: watch::Sender<bool>,
+    activity: watch::Sender<()>,
     /// By sequencer index, while connected.
     senders: Vec<Option<FrameSender>>,
 }
@@ -54,6 +55,7 @@ pub(super) fn start_engine(reader: &Reader, linger: Duration) -> Arc<EngineHandl
         reader: reader.clone(),
         signer_caches: BTreeMap::new(),
         is_accepting: watch::Sender::new(false),
+        activity: watch::Sender::new(()),
         senders: Vec::new(),
     };
     let is_accepting = task.is_accepting.subscribe();
@@ -99,7 +101,9 @@ impl EngineTask {
                 () = &mut timer => {}
             }
             self.engine.set_time(read_clocks(&self.reader));
+            let mut has_sent = false;
             let deadline = self.engine.run_due_work(!events.is_empty(), |index, frame| {
+                has_sent = true;
                 // Credit keeps the queue from filling, so the connection is closing, and its end resends the envelope.
                 if let Some(sender) =
                     self.senders[index].as_ref().filter(|sender| sender.send(frame).is_err())
@@ -115,6 +119,11 @@ impl EngineTask {
             // A timer that fires too early costs less than resetting it for every receipt.
             if deadline < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(deadline);
+            }
+            if has_sent {
+                self.activity.send_replace(());
+                // The connections' tasks may be queued on this thread, and a busy engine would keep them waiting.
+                tokio::task::yield_now().await;
             }
         }
     }
@@ -145,7 +154,15 @@ impl EngineTask {
             let query_connections = self.reader.get_connections().clone();
             let cluster = query_connections.cluster.clone();
             tasks.spawn(
-                SequencerConnection { cluster, query_connections, node, index, events: events.clone() }.run(),
+                SequencerConnection {
+                    cluster,
+                    query_connections,
+                    node,
+                    index,
+                    events: events.clone(),
+                    activity: self.activity.subscribe(),
+                }
+                .run(),
             );
             self.senders.push(None);
         }

@@ -66,12 +66,18 @@ impl ClientListener {
     ) -> Result<Self, StartError> {
         let (listener, local_address) = bind_listener(address)?;
         let (output, connections) = mpsc::channel(64);
+        let connection_slots = ConnectionSlots::new(limits.max_connections);
+        tokio::spawn(check_tokens(
+            Arc::downgrade(&connection_slots),
+            authorize.clone(),
+            limits.token_check_interval,
+        ));
         let admission = Arc::new(Admission {
             acceptor: Mutex::new(create_acceptor(key)?),
             cluster_id,
             authorize,
             limits,
-            connection_slots: ConnectionSlots::new(limits.max_connections),
+            connection_slots,
             output,
         });
         let weak_admission = Arc::downgrade(&admission);
@@ -112,33 +118,29 @@ struct Admission {
     output: mpsc::Sender<ClientConnection>,
 }
 
-/// What an admitted connection holds until it ends.
-struct Grant {
-    scopes: Scopes,
-    authorize: Authorizer,
-    slot: Slot,
-}
-
 impl Admission {
     async fn admit_client(
         self: Arc<Self>,
         socket: TcpStream,
         address: SocketAddr,
     ) -> Result<(), ConnectError> {
-        let admit = |key, token| self.create_grant(key, token).map(|grant| (grant.scopes, grant));
+        let admit = |key, token| self.acquire_slot(key, token).map(|slot| (slot.activity.scopes, slot));
         let acceptor = self.acceptor.lock().clone();
-        let (stream, grant) = accept_connection(socket, &acceptor, self.cluster_id, admit).await?;
-        let (authorize, credential, scopes) = (self.authorize.clone(), grant.slot.credential, grant.scopes);
+        let (stream, slot) = accept_connection(socket, &acceptor, self.cluster_id, admit).await?;
+        let (authorize, credential, scopes) = (self.authorize.clone(), slot.credential, slot.activity.scopes);
         let limits = ConnectionLimits {
             max_sent_frame_bytes: MAX_REPLY_BYTES,
             max_received_frame_bytes: MAX_REQUEST_BYTES,
             max_queued_bytes: self.limits.max_queued_bytes,
             token: Some(TokenLimits {
                 is_authorized: Arc::new(move || authorize(&credential) == Some(scopes)),
-                activity: grant.slot.activity.clone(),
+                activity: slot.activity.clone(),
             }),
         };
-        let revoked = grant.wait_until_revoked(address, self.limits.token_check_interval);
+        let revoked = async move {
+            slot.activity.evicted.cancelled().await;
+            drop(slot);
+        };
         let mut connection = open_connection(stream, address, scopes, limits, revoked);
         connection.credential = Some(credential);
         // If the listener was dropped, so is the connection.
@@ -146,27 +148,18 @@ impl Admission {
         Ok(())
     }
 
-    fn create_grant(&self, key: Option<PublicKey>, token: Option<String>) -> Result<Grant, Rejection> {
+    fn acquire_slot(&self, key: Option<PublicKey>, token: Option<String>) -> Result<Slot, Rejection> {
         let credential = token.as_deref().map(Credential::from_bearer).or(key.map(Credential::TokenKey));
         let credential = credential.ok_or(Rejection::InvalidToken)?;
         let scopes = (self.authorize)(&credential).ok_or(Rejection::InvalidToken)?;
         let limit = self.limits.max_connections as u64;
-        let slot =
-            self.connection_slots.acquire_slot(credential).ok_or(Rejection::TooManyConnections { limit })?;
-        Ok(Grant { scopes, authorize: self.authorize.clone(), slot })
+        self.connection_slots.acquire_slot(credential, scopes).ok_or(Rejection::TooManyConnections { limit })
     }
 }
 
-impl Grant {
-    /// Also returns when another connection has taken the slot.
-    async fn wait_until_revoked(self, address: SocketAddr, check_interval: Duration) {
-        while self.slot.activity.evicted.run_until_cancelled(sleep(check_interval)).await.is_some() {
-            if (self.authorize)(&self.slot.credential) != Some(self.scopes) {
-                tracing::info!(
-                    "closing the client connection from {address}: its token was revoked or changed"
-                );
-                return;
-            }
-        }
+/// Runs until the listener and every connection have ended. One timer serves all, so that idle ones cost nothing.
+async fn check_tokens(slots: Weak<ConnectionSlots>, authorize: Authorizer, interval: Duration) {
+    while slots.upgrade().map(|slots| slots.evict_unauthorized(&*authorize)).is_some() {
+        sleep(interval).await;
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_types::token::Credential;
+use attestlog_types::wire::Scopes;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -21,6 +22,7 @@ pub(super) struct ConnectionSlots {
 }
 
 pub(super) struct Activity {
+    pub scopes: Scopes,
     pub request_time: Mutex<Instant>,
     pub evicted: CancellationToken,
     /// Shared by the connections of one token.
@@ -41,7 +43,7 @@ impl ConnectionSlots {
 
     /// At the limit, takes the least recently used slot of the token that has the most, if that slot is idle or
     /// that token keeps at least as many as `credential` then has.
-    pub fn acquire_slot(self: &Arc<Self>, credential: Credential) -> Option<Slot> {
+    pub fn acquire_slot(self: &Arc<Self>, credential: Credential, scopes: Scopes) -> Option<Slot> {
         let mut by_token = self.activities_by_token.lock();
         if by_token.values().map(Vec::len).sum::<usize>() >= self.limit {
             let own_count = by_token.get(&credential).map_or(0, Vec::len);
@@ -58,12 +60,26 @@ impl ConnectionSlots {
             .first()
             .map_or_else(|| Semaphore::new(MAX_TOKEN_FRAME_BYTES).into(), |other| other.frame_bytes.clone());
         let activity = Arc::new(Activity {
+            scopes,
             request_time: Instant::now().into(),
             evicted: CancellationToken::new(),
             frame_bytes,
         });
         activities.push(activity.clone());
         Some(Slot { slots: self.clone(), credential, activity })
+    }
+
+    /// Evicts the connections whose token no longer has their scopes.
+    pub fn evict_unauthorized(&self, authorize: impl Fn(&Credential) -> Option<Scopes>) {
+        for (credential, activities) in self.activities_by_token.lock().iter() {
+            let scopes = authorize(credential);
+            for activity in
+                activities.iter().filter(|it| Some(it.scopes) != scopes && !it.evicted.is_cancelled())
+            {
+                tracing::info!("closing a client connection: its token was revoked or changed");
+                activity.evicted.cancel();
+            }
+        }
     }
 }
 
@@ -85,7 +101,7 @@ mod tests {
     #[test]
     fn full_port_evicts_the_largest_token_down_to_an_equal_share_and_then_only_idle_connections() {
         let slots = ConnectionSlots::new(4);
-        let acquire = |token: &str| slots.acquire_slot(Credential::from_bearer(token));
+        let acquire = |token: &str| slots.acquire_slot(Credential::from_bearer(token), Scopes::ALL);
         let count_evicted =
             |held: &[Slot]| held.iter().filter(|slot| slot.activity.evicted.is_cancelled()).count();
         let first: Vec<_> = std::iter::from_fn(|| acquire("first")).collect();

@@ -63,6 +63,11 @@ impl IntakeLimits {
         3 * self.get_initial_window() / 16
     }
 
+    /// A leader whose stream holds this sends its clients away. The promised load and its bursts stay below it.
+    pub(super) fn get_busy_stream_weight(&self) -> usize {
+        self.get_initial_window() / 2
+    }
+
     /// A sequencer's capacity is measured over about this much of the last blocks.
     pub(super) fn get_history_weight(&self) -> usize {
         3 * self.get_initial_window()

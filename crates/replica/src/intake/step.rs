@@ -208,6 +208,7 @@ impl Replica {
             u64::from(committee.block_interval_ms.unwrap_or(0)) * 1000;
         intake.own_stream.window.sequencer_count = committee.get_sequencers().count();
         intake.close_batches();
+        intake.update_availability();
         let (replies, mut envelopes) = (intake.take_replies(), intake.take_next_batch());
         drop(intake);
         self.trace_hook.report_envelopes(&envelopes, EnvelopeEvent::Dequeued);

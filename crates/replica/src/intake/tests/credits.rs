@@ -118,3 +118,25 @@ fn idle_client_is_told_each_change_of_availability_and_a_slow_sequencer_still_se
     client.submit_envelope(&cluster.sign_transfers(1), 0).unwrap();
     assert_eq!(cluster.commit_block(1000).len(), 1);
 }
+
+#[test]
+fn leader_with_a_full_stream_is_slow_until_its_term_ends() {
+    use attestlog_types::wire::Availability::{Normal, Slow};
+    let mut cluster = Cluster::new();
+    cluster.set_leader(1);
+    let mut clients = [1, 2].map(|node| {
+        cluster.lock_intake(node).set_availability(Normal);
+        cluster.connect_client(node, 0)
+    });
+    for _ in 0..10 {
+        clients.iter_mut().for_each(|client| spend_credit(&mut cluster, client));
+        cluster.advance_time(1_000);
+    }
+    while !cluster.commit_block(LIMITS.block_operations).is_empty() {
+        cluster.advance_time(1_000);
+    }
+    assert_eq!(clients.each_ref().map(|it| it.list_availabilities()), [vec![Normal, Slow], vec![Normal]]);
+    cluster.set_leader(2);
+    cluster.run_step();
+    assert_eq!(clients[0].list_availabilities(), [Normal, Slow, Normal]);
+}
