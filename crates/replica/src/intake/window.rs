@@ -9,7 +9,7 @@ use super::limits::{
     TARGET_LATENCY_US,
 };
 
-/// For each small block. A mean would follow the load, and a higher target would then add to it.
+/// For each small block under light traffic. A mean would follow the load, and a higher target would then add to it.
 const BLOCK_LATENCY_RISE_US: u64 = 100;
 /// The smallest window causes almost no queue, so a latency that it measures means slow disks or a longer route. Up to
 /// this it is adopted at once. More would take the target beyond `MAX_LAG_US`.
@@ -39,6 +39,8 @@ pub(super) struct Window {
     block_latency_us: u64,
     /// The last sample exceeded the target although the size was near its minimum.
     is_at_minimum: bool,
+    /// The last sample filled half of the window, so even a small block may have waited behind others.
+    is_loaded: bool,
 }
 
 impl Window {
@@ -52,6 +54,7 @@ impl Window {
             execution_time_us: 0.0,
             block_latency_us: MAX_TARGET_LATENCY_US / 5,
             is_at_minimum: false,
+            is_loaded: false,
         }
     }
 
@@ -87,15 +90,16 @@ impl Window {
     }
 
     pub fn record_block_latency(&mut self, block_weight: usize, latency_us: u64) {
-        let rise_us = u64::from(block_weight <= self.limits.get_min_window()) * BLOCK_LATENCY_RISE_US;
+        let rise_us = u64::from(block_weight <= self.limits.get_min_window() && !self.is_loaded)
+            * BLOCK_LATENCY_RISE_US;
         let adopted_us = u64::from(self.is_at_minimum) * MAX_ADOPTED_LATENCY_US;
         self.block_latency_us = latency_us.min(adopted_us.max(self.block_latency_us + rise_us));
     }
 
     pub fn record_sample(&mut self, sample: Sample) {
         let (size, target_us) = (self.size, self.get_target_us());
-        self.is_at_minimum = false;
-        if sample.stream_weight < self.size / 2 {
+        (self.is_at_minimum, self.is_loaded) = (false, sample.stream_weight >= size / 2);
+        if !self.is_loaded {
             return;
         }
         // The latency can exceed the target without any queue. So the window keeps what the other streams leave unused
@@ -149,6 +153,7 @@ mod tests {
 
     /// Returns the size after a long overload of a cluster that finalizes `weight_per_second` of this stream.
     fn run_overload(window: &mut Window, idle_latency_us: u64, weight_per_second: u64) -> usize {
+        record_own_sample(window, 16, 16, idle_latency_us);
         (0..20_000).for_each(|_| window.record_block_latency(8, idle_latency_us));
         for _ in 0..2_000 {
             let latency_us = idle_latency_us.max(window.size as u64 * 1_000_000 / weight_per_second);
@@ -257,11 +262,12 @@ mod tests {
     }
 
     #[test]
-    fn slow_full_blocks_do_not_raise_the_target() {
+    fn slow_blocks_of_an_overload_do_not_raise_the_target() {
         let mut window = create_window();
         window.record_block_latency(0, 12_000);
         for _ in 0..2_000 {
             window.record_block_latency(LIMITS.block_operations, 100_000);
+            window.record_block_latency(16, 100_000);
             let stream_weight = window.size;
             record_own_sample(&mut window, 1_000, stream_weight, 4 * stream_weight as u64);
         }
