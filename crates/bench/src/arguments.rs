@@ -112,6 +112,9 @@ pub struct LoadOptions {
     #[arg(long, default_value = "1ms", value_parser = parse_limited_duration)]
     #[arg(conflicts_with = "gateway", help_heading = "Sending")]
     pub linger: Duration,
+    /// Give each client its own connections, as if it ran in a process of its own. By default, the clients share them.
+    #[arg(long, conflicts_with = "gateway", help_heading = "Sending")]
+    pub isolated_clients: bool,
     /// Send transfers and reads through the gateway's JSON API.
     #[arg(long, help_heading = "Sending")]
     pub gateway: bool,

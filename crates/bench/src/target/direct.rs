@@ -45,7 +45,11 @@ impl DirectTarget {
             load_signing_keys(directory, reader.get_genesis(), options.first_submitter.into(), key_count)?;
         let mut submitters = Vec::with_capacity(key_indexes.len());
         for client in key_indexes {
-            let submitter = Submitter::start(&reader, keys[client % keys.len()].clone(), config).await;
+            let key = keys[client % keys.len()].clone();
+            let submitter = match options.isolated_clients {
+                true => Submitter::start_isolated(&reader, key, config).await,
+                false => Submitter::start(&reader, key, config).await,
+            };
             submitters.push(submitter.with_context(|| format!("cannot start client {client}"))?);
         }
         let deadline = Instant::now() + CONNECT_TIMEOUT;

@@ -14,7 +14,8 @@ const SLACK: Duration = Duration::from_millis(10);
 const HEDGE_SLACK: Duration = Duration::from_millis(2);
 /// The peak latency moves a sixteenth of the way to a lower sample, at most once in this time.
 const DECAY_INTERVAL: Duration = Duration::from_millis(25);
-/// The mean takes at most one sample in this time.
+/// With more envelopes in flight than this, the mean takes at most one sample in `SAMPLE_INTERVAL`.
+const MEAN_SAMPLE_COUNT: usize = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(super) struct RetryTimer {
@@ -55,7 +56,7 @@ impl RetryTimer {
     }
 
     /// Returns whether `latency` shows a slowdown. The timers follow a gradual one, so they never expose it.
-    pub fn record_latency(&mut self, latency: Duration, now: Instant) -> bool {
+    pub fn record_latency(&mut self, latency: Duration, envelope_count: usize, now: Instant) -> bool {
         // A leader with a backlog ignores the interval for a while.
         let latency = latency.max(self.block_interval);
         if latency >= self.peak_latency {
@@ -65,7 +66,7 @@ impl RetryTimer {
             self.peak_latency -= (self.peak_latency - latency) / 16;
         }
         // The receipts of one block would otherwise replace the mean with the latency of its newest envelopes.
-        if self.next_sample_time > Some(now) {
+        if envelope_count > MEAN_SAMPLE_COUNT && self.next_sample_time > Some(now) {
             return false;
         }
         self.next_sample_time = Some(now + SAMPLE_INTERVAL);

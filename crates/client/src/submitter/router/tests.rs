@@ -411,3 +411,24 @@ fn envelopes_at_an_overtaken_origin_are_hedged_without_budget() {
     client.deliver_receipt(1, 400);
     assert_eq!(client.advance_time(15 * MS), [(1, 403), (1, 404)]);
 }
+
+#[test]
+fn newer_envelopes_are_copied_with_a_late_one_only_if_no_receipts_arrive() {
+    for (has_receipt, expected_count) in [(true, 3), (false, 9)] {
+        let mut client = Client::connect(10);
+        client.send_envelopes(1);
+        client.now += 320 * MS;
+        client.send_envelopes(2);
+        if has_receipt {
+            client.deliver_receipt(0, 2);
+        }
+        assert_eq!(client.advance_time(10 * MS).len(), expected_count);
+    }
+}
+
+#[test]
+fn envelope_of_a_backlog_has_the_longest_timeout() {
+    let mut client = Client::connect_with_history([2; 4]);
+    client.send_envelope(100 * MS);
+    assert_eq!([client.advance_time(499 * MS).len(), client.advance_time(MS).len()], [0, 3]);
+}
