@@ -288,7 +288,7 @@ mod tests {
     fn token_that_reconnects_beyond_all_credit_overtakes_nothing() {
         let limits = IntakeLimits { block_operations: 1024 };
         let (mut credits, weight) =
-            (Credits::new(limits), IntakeLimits::get_total_credit(limits.get_max_window()));
+            (Credits::new(limits), IntakeLimits::get_total_credit(limits.get_max_window(0)));
         let is_bulk = |token| {
             let client = credits.add_client(Arc::new(DiscardingSink), token, weight);
             let (_, is_bulk) = credits.admit_request(client, 0, weight, ClientBacklog::default()).unwrap();

@@ -48,9 +48,11 @@ impl Default for IntakeLimits {
 }
 
 impl IntakeLimits {
-    /// One stream of this size holds what 2,000,000 weight a second has in flight across sites.
-    pub(super) fn get_max_window(&self) -> usize {
-        9 * self.get_initial_window()
+    /// The streams share what 2,000,000 weight a second has in flight in 200 ms. Each may have a quarter, and up to three
+    /// while the others hold only `other_weight`.
+    pub(super) fn get_max_window(&self, other_weight: usize) -> usize {
+        let share = 3 * self.get_initial_window();
+        (4 * share).saturating_sub(other_weight).clamp(share, 3 * share)
     }
 
     /// It suffices for the promised load, so no other leader can shrink a window below it.

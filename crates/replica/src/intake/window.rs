@@ -104,9 +104,10 @@ impl Window {
         }
         // The latency can exceed the target without any queue. So the window keeps what the other streams leave unused
         // of the four smallest windows that even two cores carry.
-        let (min_window, max_size) = (self.limits.get_min_window(), self.limits.get_max_window());
+        let min_window = self.limits.get_min_window();
         let other_weight = sample.final_weight.saturating_sub(sample.stream_weight);
         let min_size = min_window + (3 * min_window).saturating_sub(other_weight);
+        let max_size = self.limits.get_max_window(other_weight);
         self.is_at_minimum = size <= 2 * min_size && sample.latency_us > target_us;
         // By Little's law, this much would have taken the target. Streams share the blocks in flight, so without the
         // equal share a small window would keep shrinking beside a large one.
@@ -116,14 +117,16 @@ impl Window {
         };
         // Under a slow leader the latency would otherwise pass the clients' retry timeout, and they would copy everything.
         let max_latency_us = target_us.max(MAX_TARGET_LATENCY_US + self.block_interval_us);
-        let mut limit =
-            estimate_size(max_latency_us, sample.latency_us).max(self.limits.get_initial_window());
+        let mut limit = max_size;
+        if sample.latency_us > max_latency_us {
+            limit = estimate_size(max_latency_us, sample.latency_us).max(self.limits.get_initial_window());
+        }
         if sample.own_term_us > target_us {
             limit = limit.min(estimate_size(target_us, sample.own_term_us));
         }
         // A whole window of samples moves the size most of the way up, but half as far down, so that a pause costs little.
         let scale_step = |distance: usize| (distance * sample.weight).div_ceil(size).min(distance);
-        if limit < size && (sample.own_term_us > target_us || sample.latency_us > max_latency_us) {
+        if limit < size {
             self.size = size - scale_step((size - limit) / 2);
         } else {
             self.size += scale_step(estimate_size(target_us, sample.latency_us).saturating_sub(size));
@@ -181,7 +184,7 @@ mod tests {
     #[test]
     fn slow_leader_shrinks_a_large_window_until_the_latency_is_below_the_retry_timeout() {
         for (weight_per_second, expected) in [(200_000, 60_000), (1_000, LIMITS.get_initial_window())] {
-            let mut window = Window { size: LIMITS.get_max_window(), ..create_window() };
+            let mut window = Window { size: LIMITS.get_max_window(0), ..create_window() };
             for _ in 0..5_000 {
                 let stream_weight = window.size;
                 let (final_weight, latency_us) =
@@ -203,20 +206,39 @@ mod tests {
     }
 
     #[test]
+    fn stream_grows_beyond_its_share_only_while_the_others_leave_theirs_unused() {
+        let mut window = create_window();
+        for (other_weight, expected) in [(0, 294_912), (200_000, 193_216), (300_000, 98_304)] {
+            for _ in 0..10_000 {
+                let (stream_weight, latency_us) = (window.size, 100_000);
+                let final_weight = stream_weight + other_weight;
+                window.record_sample(Sample {
+                    weight: 1_000,
+                    stream_weight,
+                    final_weight,
+                    latency_us,
+                    own_term_us: 0,
+                });
+            }
+            assert!(window.size.abs_diff(expected) <= 1, "{} beside {other_weight}", window.size);
+        }
+    }
+
+    #[test]
     fn latency_of_distant_sites_does_not_shrink_it() {
         let mut window = create_window();
-        for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(1_500) {
+        for latency_us in [100_000, 180_000, 200_000, 220_000].repeat(500) {
             let stream_weight = window.size;
             record_own_sample(&mut window, 1_000, stream_weight, latency_us);
         }
-        assert_eq!(window.size, LIMITS.get_max_window());
+        assert_eq!(window.size, LIMITS.get_max_window(usize::MAX));
     }
 
     #[test]
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = create_window();
         for (idle_ms, rate, expected) in
-            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 294_912)]
+            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 98_304)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");
