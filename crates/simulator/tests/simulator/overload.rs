@@ -93,7 +93,7 @@ fn check_proportional_rate(slowdown: u64) {
     }
 }
 
-/// Known issue: they keep 310 to 420 of 500.
+/// Known issue: they keep 290 to 420 of 500.
 #[test]
 #[should_panic(expected = "the rate falls")]
 fn overload_of_nodes_seven_times_slower_keeps_the_rate() {
@@ -132,7 +132,7 @@ fn pause_during_an_overload_of_slow_nodes_keeps_the_rate() {
         rates.iter().all(|rate| *rate >= 700) && sum * 100 >= steady_sum * 85,
         "{rates:?} after {steady_rates:?}"
     );
-    // A cluster that keeps opening that window falls below 300.
-    let rate = measure_rate(0, 7, true);
-    assert!(rate >= 330, "{rate}");
+    // A cluster that keeps opening that window falls below 300. Single seeds range from 290 to 420.
+    let rates = Vec::from_iter((0..8).map(|seed| measure_rate(seed, 7, true)));
+    assert!(rates.iter().sum::<u64>() >= 8 * 330, "{rates:?}");
 }
