@@ -26,6 +26,7 @@ use super::{Candidates, ReadPlan, ReadRequest, Reader, Transport};
 use crate::cluster::Cluster;
 use crate::freshness::Round;
 use crate::reply_delays::add_tolerance;
+use crate::submitter::pool::EnginePool;
 use crate::verifier::{Evidence, make_mismatch_error};
 use crate::{FreshnessError, FreshnessProver, FreshnessRounds, NodeError, ReadError};
 pub(crate) use connections::Connections;
@@ -36,6 +37,7 @@ pub struct NodeTransport {
     pub(super) connections: Arc<Connections>,
     rounds: Arc<FreshnessRounds<ClientTransport>>,
     prover: Arc<FreshnessProver<ClientTransport>>,
+    engines: EnginePool,
     rotation: AtomicUsize,
     /// Makes processes send the fresh balance reads of one height to different nodes.
     server_hasher: RandomState,
@@ -155,6 +157,10 @@ impl Reader {
         }
     }
 
+    pub(crate) fn get_engines(&self) -> &EnginePool {
+        &self.get_transport().engines
+    }
+
     pub(crate) fn get_cluster(&self) -> &Arc<Cluster> {
         &self.get_connections().cluster
     }
@@ -172,6 +178,7 @@ impl NodeTransport {
             connections,
             prover: FreshnessProver::new(transport.clone()),
             rounds: FreshnessRounds::new(transport),
+            engines: EnginePool::default(),
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             server_hasher: RandomState::new(),
             repeat_budget: RepeatBudget::new(),

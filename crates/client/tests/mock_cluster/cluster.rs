@@ -198,6 +198,11 @@ impl MockCluster {
         self.set_accepting(FIRST_SEQUENCER, true);
     }
 
+    /// Counts the connections since the last `restart_node`.
+    pub fn get_connection_count(&self, node: NodeIndex) -> usize {
+        self.lock_node(node).senders.len()
+    }
+
     pub fn get_submit_count(&self, node: NodeIndex) -> usize {
         self.lock_node(node).submit_count
     }
