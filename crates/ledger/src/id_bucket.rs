@@ -104,35 +104,55 @@ impl IdBucket {
         if self.len == self.pages.len() * PAGE_ENTRY_COUNT {
             self.pages.push(pool.allocate_page());
         }
-        self.pages[self.len / PAGE_ENTRY_COUNT][self.len % PAGE_ENTRY_COUNT] =
-            key.bits << KEY_SHIFT | u128::from(position & POSITION_MASK);
-        self.len += 1;
-        self.cells[cell_index] = key.hash as u32 & !self.number_mask | self.len as u32;
+        self.set_cell(cell_index, key, self.len);
+        self.push_entry(key.bits << KEY_SHIFT | u128::from(position & POSITION_MASK));
         self.max_position = self.max_position.max(position);
         true
     }
 
-    /// Keeps the ids at positions below `position_limit`, in an index that is sized for `expected_len` ids.
-    pub fn rebuild(
-        &mut self,
-        expected_len: usize,
-        position_limit: u64,
-        hasher: &KeyedHasher,
-        pool: &mut PagePool,
-    ) {
+    /// Builds the index again, with room for `expected_len` ids.
+    pub fn resize_index(&mut self, expected_len: usize, hasher: &KeyedHasher) {
         let cell_count = expected_len.max(self.len) * 100 / EXPECTED_LOAD_PERCENT + 1;
-        let number_mask = u32::MAX >> u32::try_from(cell_count).expect("under 2^31 ids").leading_zeros();
-        let old = std::mem::replace(
-            self,
-            Self { cells: vec![EMPTY_CELL; cell_count], number_mask, ..Self::default() },
-        );
-        for &entry in old.pages.iter().flat_map(|page| page.iter()).take(old.len) {
-            let position = old.decode_position(entry);
-            if position < position_limit {
-                self.insert(BucketKey::from_bits(entry >> KEY_SHIFT, hasher), position, pool);
+        self.number_mask = u32::MAX >> u32::try_from(cell_count).expect("under 2^31 ids").leading_zeros();
+        self.cells = vec![EMPTY_CELL; cell_count];
+        for offset in 0..self.len {
+            let key = BucketKey::from_bits(self.get_entry(offset) >> KEY_SHIFT, hasher);
+            if let Err(cell_index) = self.find_entry(key) {
+                self.set_cell(cell_index, key, offset);
             }
         }
-        pool.recycle_bucket(old);
+    }
+
+    /// Removes the ids at `position` and above.
+    pub fn truncate(&mut self, position: u64, hasher: &KeyedHasher) {
+        let (old_len, mut max_position) = (std::mem::take(&mut self.len), 0);
+        for offset in 0..old_len {
+            let entry = self.get_entry(offset);
+            if self.decode_position(entry) < position {
+                max_position = max_position.max(self.decode_position(entry));
+                self.push_entry(entry);
+            }
+        }
+        self.max_position = max_position;
+        self.pages.truncate(self.len.div_ceil(PAGE_ENTRY_COUNT));
+        self.resize_index(old_len, hasher);
+    }
+
+    #[inline(always)]
+    fn get_entry(&self, offset: usize) -> u128 {
+        self.pages[offset / PAGE_ENTRY_COUNT][offset % PAGE_ENTRY_COUNT]
+    }
+
+    /// The entry's page must exist.
+    #[inline(always)]
+    fn push_entry(&mut self, entry: u128) {
+        self.pages[self.len / PAGE_ENTRY_COUNT][self.len % PAGE_ENTRY_COUNT] = entry;
+        self.len += 1;
+    }
+
+    #[inline(always)]
+    fn set_cell(&mut self, cell_index: usize, key: BucketKey, entry_offset: usize) {
+        self.cells[cell_index] = key.hash as u32 & !self.number_mask | (entry_offset as u32 + 1);
     }
 
     #[inline(always)]
@@ -146,8 +166,7 @@ impl IdBucket {
         let mut index = self.get_home(key);
         while let cell @ 1.. = self.cells[index] {
             if (cell ^ key.hash as u32) & !self.number_mask == 0 {
-                let offset = (cell & self.number_mask) as usize - 1;
-                let entry = self.pages[offset / PAGE_ENTRY_COUNT][offset % PAGE_ENTRY_COUNT];
+                let entry = self.get_entry((cell & self.number_mask) as usize - 1);
                 if entry >> KEY_SHIFT == key.bits {
                     return Ok(entry);
                 }
@@ -175,12 +194,13 @@ mod tests {
             stored_bits.map(|bit| 1 << bit).chain([0]).map(|id| BucketKey::from_uuid(id, &hasher)).collect();
         let first_position = (1 << 50) - 40;
         let mut bucket = IdBucket::default();
-        bucket.rebuild(keys.len(), u64::MAX, &hasher, &mut pool);
+        bucket.resize_index(keys.len(), &hasher);
         for (&key, position) in keys.iter().zip(first_position..) {
             assert!(bucket.insert(key, position, &mut pool));
             assert!(!bucket.insert(key, position + 1, &mut pool));
         }
-        bucket.rebuild(1000, first_position + 60, &hasher, &mut pool);
+        bucket.truncate(first_position + 60, &hasher);
+        bucket.resize_index(1000, &hasher);
         for (&key, position) in keys.iter().zip(first_position..) {
             assert_eq!(bucket.find_position(key), (position < first_position + 60).then_some(position));
         }
@@ -193,7 +213,7 @@ mod tests {
         let (hasher, pool, mut bucket) =
             (KeyedHasher::new([1; 4]), &mut PagePool::default(), IdBucket::default());
         let key = BucketKey::from_uuid(7, &hasher);
-        bucket.rebuild(2, u64::MAX, &hasher, pool);
+        bucket.resize_index(2, &hasher);
         assert!(bucket.insert(key, 5, pool) && !bucket.insert(key, 6, pool));
         bucket.pages[0][0] ^= 1 << KEY_SHIFT;
         assert!(!bucket.insert(key, 6, pool), "the damaged id counts as new");

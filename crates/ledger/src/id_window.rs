@@ -153,7 +153,7 @@ impl IdWindow {
     /// Forgets the ids at `position` and above. Rollback is rare, so it rebuilds buckets and needs no undo log.
     pub fn truncate(&mut self, position: u64) {
         for bucket in self.buckets.values_mut().filter(|bucket| bucket.get_max_position() >= position) {
-            bucket.rebuild(bucket.len(), position, &self.hasher, &mut self.pool);
+            bucket.truncate(position, &self.hasher);
         }
         // `release_before` would never reach the buckets of a block with a future timestamp.
         for (_, bucket) in self.buckets.extract_if(.., |_, bucket| bucket.len() == 0) {
@@ -187,6 +187,6 @@ impl IdWindow {
         let predicted_len = preceding.map(|(_, bucket)| bucket.len()).max().unwrap_or(0);
         let bucket = self.buckets.entry(number).or_default();
         let expected_len = predicted_len.max((bucket.len() + additional) * 3 / 2);
-        bucket.rebuild(expected_len, u64::MAX, &self.hasher, &mut self.pool);
+        bucket.resize_index(expected_len, &self.hasher);
     }
 }
