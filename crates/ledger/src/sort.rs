@@ -5,7 +5,7 @@ const DIGIT_COUNT: usize = 1 << DIGIT_BITS;
 /// Below this length, clearing the histograms costs more than a comparison sort.
 const MIN_RADIX_SORT_LENGTH: usize = 256;
 
-/// Sorts `keys` by their upper 32 bits, which are distinct and below `slot_count`.
+/// Sorts `keys` by their upper 32 bits, which are below `slot_count`. The lower bits of `keys` must be ascending.
 pub(crate) fn sort_by_slot(keys: &mut Vec<u64>, scratch: &mut Vec<u64>, slot_count: usize) {
     if keys.len() < MIN_RADIX_SORT_LENGTH {
         return keys.sort_unstable();

@@ -73,7 +73,7 @@ impl State {
         Extent { cell_counts: TableId::ALL.map(|id| self.tables.get_cells(id).len()), keys: self.key_range }
     }
 
-    /// Ends the block without sorting, and returns the old content of every written cell.
+    /// Ends the block without sorting, and returns the old content of the written cells.
     pub fn take_writes(&mut self) -> OldCells {
         let mut writes = OldCells::default();
         self.tables.iter_mut().for_each(|(id, table)| writes[id as usize] = table.take_writes());
@@ -95,7 +95,7 @@ impl State {
             self.pop_account();
         }
         for (id, table) in self.tables.iter_mut() {
-            for (index, old) in old_cells[id as usize].iter() {
+            for (index, old) in old_cells[id as usize].iter().rev() {
                 if let Some(cell) = table.cells.get_mut(index as usize) {
                     self.side_index.update_cell(id, index, std::mem::replace(cell, *old), *old);
                 }

@@ -1,6 +1,6 @@
 //! One array of cells, and the log of what the current block overwrote.
 
-use std::io;
+use std::{io, mem};
 
 use attestlog_types::state::{LEAF_ACCOUNTS, LEAF_BYTES};
 use attestlog_types::tables::{Cell, TableId};
@@ -11,7 +11,9 @@ use crate::memory::{MappedArray, prefetch};
 use crate::sort::sort_by_slot;
 use crate::undo::IndexedValues;
 
-const WORD_BITS: usize = u64::BITS as usize;
+/// The size of `Table::recent_writes`, which stays in the second-level cache.
+const RECENT_WRITE_COUNT: usize = 8192;
+const NO_INDEX: u32 = u32::MAX;
 /// How many writes ahead `take_sorted_writes` prefetches.
 const PREFETCH_DISTANCE: usize = 32;
 
@@ -32,9 +34,10 @@ impl ChangedLeaves {
 
 pub(crate) struct Table {
     pub cells: MappedArray<Cell>,
-    /// One bit for each cell, set while the cell is in `writes`.
-    written_bits: MappedArray<u64>,
-    /// The content that each written cell had before the block, in order of first write.
+    /// By the low bits of a cell's index, the last such index in `writes`. It keeps most repeats out of `writes`, and
+    /// unlike a bit for each cell it causes no cache miss.
+    recent_writes: Box<[u32; RECENT_WRITE_COUNT]>,
+    /// The content of cells before a write of the current block, in order. The first element for a cell counts.
     writes: IndexedValues<Cell>,
     sort_keys: Vec<u64>,
     sort_scratch: Vec<u64>,
@@ -43,10 +46,9 @@ pub(crate) struct Table {
 impl Table {
     /// Reserves address space for the largest table `id`.
     pub fn new(id: TableId) -> io::Result<Self> {
-        let capacity = id.get_max_cell_count();
         Ok(Self {
-            cells: MappedArray::with_capacity(capacity)?,
-            written_bits: MappedArray::with_capacity(capacity.div_ceil(WORD_BITS))?,
+            cells: MappedArray::with_capacity(id.get_max_cell_count())?,
+            recent_writes: Box::new([NO_INDEX; RECENT_WRITE_COUNT]),
             writes: IndexedValues::default(),
             sort_keys: Vec::new(),
             sort_scratch: Vec::new(),
@@ -56,25 +58,19 @@ impl Table {
     /// Sets the number of cells. New cells are zero.
     pub fn resize(&mut self, cell_count: usize, pool: Option<&ThreadPool>) {
         self.cells.resize_and_prefault(cell_count, pool);
-        let word_count = self.written_bits.len().max(cell_count.div_ceil(WORD_BITS));
-        self.written_bits.resize_and_prefault(word_count, pool);
     }
 
     /// Starts loading what `edit_cell` needs. `index` may be out of bounds.
     #[inline(always)]
     pub fn prefetch_cell(&self, index: usize) {
         prefetch(&self.cells, index, 1);
-        prefetch(&self.written_bits, index / WORD_BITS, 1);
     }
 
     /// Returns an existing cell for writing, after saving what the block needs to undo the write.
     #[inline(always)]
     pub fn edit_cell(&mut self, index: u32) -> &mut Cell {
         let cell = &mut self.cells[index as usize];
-        let (word, bit) =
-            (&mut self.written_bits[index as usize / WORD_BITS], 1 << (index as usize % WORD_BITS));
-        if *word & bit == 0 {
-            *word |= bit;
+        if mem::replace(&mut self.recent_writes[index as usize % RECENT_WRITE_COUNT], index) != index {
             self.writes.push(index, *cell);
         }
         cell
@@ -101,18 +97,20 @@ impl Table {
 
     /// Ends the block. Returns the old content of each cell that differs, in ascending order, and the leaves.
     pub fn take_sorted_writes(&mut self, path: ExecutionPath) -> (IndexedValues<Cell>, ChangedLeaves) {
+        self.clear_recent_writes();
         let keys = &mut self.sort_keys;
         keys.clear();
         keys.extend(
             self.writes.indexes.iter().zip(0..).map(|(&index, write)| u64::from(index) << 32 | write),
         );
+        let cells = &self.cells[..];
+        // A cell is out of bounds if a failed group added it.
+        keys.retain(|key| (key >> 32) < cells.len() as u64);
         match path {
-            ExecutionPath::Tuned => {
-                sort_by_slot(keys, &mut self.sort_scratch, self.written_bits.len() * WORD_BITS)
-            }
+            ExecutionPath::Tuned => sort_by_slot(keys, &mut self.sort_scratch, cells.len()),
             ExecutionPath::Plain => keys.sort_unstable(),
         }
-        let (cells, written_bits) = (&self.cells[..], &mut self.written_bits[..]);
+        keys.dedup_by_key(|key| *key >> 32);
         let all_leaves = self.cells.as_padded_groups();
         let (mut old_cells, mut leaves) =
             (IndexedValues::with_capacity(keys.len()), ChangedLeaves::with_capacity(keys.len()));
@@ -126,10 +124,8 @@ impl Table {
                 prefetch(&self.writes.values, write, 1);
             }
             let (index, write) = split_key(key);
-            written_bits[index / WORD_BITS] = 0;
             let old = &self.writes.values[write];
-            // A cell is out of bounds if a failed group added it.
-            if cells.get(index).is_some_and(|new| new != old) {
+            if cells[index] != *old {
                 old_cells.push(index as u32, *old);
                 let leaf_index = index / LEAF_ACCOUNTS;
                 if leaves.indexes.last() != Some(&(leaf_index as u32)) {
@@ -141,11 +137,16 @@ impl Table {
         (old_cells, leaves)
     }
 
-    /// Ends the block without sorting, and returns the old content of every written cell.
+    /// Ends the block without sorting, and returns `writes`.
     pub fn take_writes(&mut self) -> IndexedValues<Cell> {
-        let written_bits = &mut self.written_bits[..];
-        self.writes.indexes.iter().for_each(|&index| written_bits[index as usize / WORD_BITS] = 0);
-        std::mem::take(&mut self.writes)
+        self.clear_recent_writes();
+        mem::take(&mut self.writes)
+    }
+
+    fn clear_recent_writes(&mut self) {
+        for index in &self.writes.indexes {
+            self.recent_writes[*index as usize % RECENT_WRITE_COUNT] = NO_INDEX;
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use attestlog_types::tables::{Cell, TableId};
 
 use crate::tree::MAX_LEVEL_COUNT;
 
-/// Some elements of an array. Each index occurs once.
+/// Some elements of an array.
 #[derive(Clone)]
 pub(crate) struct IndexedValues<T> {
     pub indexes: Vec<u32>,
@@ -37,7 +37,7 @@ impl<T: Copy> IndexedValues<T> {
         self.values.clear();
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (u32, &T)> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (u32, &T)> {
         self.indexes.iter().copied().zip(&self.values)
     }
 
@@ -67,7 +67,7 @@ impl<T: Copy> IndexedValues<T> {
 /// By `TableId`.
 pub(crate) type ByTable<T> = [T; TableId::COUNT];
 
-/// The cells that a block overwrote.
+/// The cells that a block overwrote. In a replayed block an index can recur, and its first element counts.
 pub(crate) type OldCells = ByTable<IndexedValues<Cell>>;
 
 /// Some nodes of a tree, by level from the leaves, with ascending indexes.
