@@ -118,6 +118,18 @@ impl AccountIndex {
         prefetch(table, home + WINDOW_CELL_COUNT - 1, 1);
     }
 
+    /// Like `prefetch_tag` for each of `tags`.
+    pub fn prefetch_tags(&self, tags: &[u32]) {
+        if self.next_table.is_some() {
+            return tags.iter().for_each(|tag| self.prefetch_tag(*tag));
+        }
+        let cells = &self.table[..];
+        for home in tags.iter().map(|tag| scale_hash(*tag, cells.len())) {
+            prefetch(cells, home, 1);
+            prefetch(cells, home.wrapping_add(WINDOW_CELL_COUNT - 1), 1);
+        }
+    }
+
     /// Returns the slot of an id with this `tag`, or `u32::MAX`. The length of a probe is unpredictable, so the usual
     /// case has no branch.
     #[inline(always)]

@@ -99,6 +99,15 @@ pub(crate) fn prefetch<T>(values: &[T], index: usize, count: usize) {
     }
 }
 
+/// Starts loading the elements of `values` at `indexes`, which may be out of bounds.
+///
+/// A prefetch that misses the TLB does not retire before its page walk ends, so only the walks within the reorder buffer
+/// overlap. Keep `indexes` to a few instructions each, and pass 64 or more at once. See `journal/staged-execution.md`.
+#[inline(always)]
+pub(crate) fn prefetch_all<T>(values: &[T], indexes: impl Iterator<Item = usize>) {
+    indexes.for_each(|index| prefetch(values, index, 1));
+}
+
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 #[allow(unsafe_code)]

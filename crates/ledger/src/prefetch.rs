@@ -4,13 +4,13 @@
 use attestlog_types::tables::{Hold, LINKS_PER_CELL, TableId};
 use attestlog_types::{Operation, OperationKind};
 
-use crate::memory::prefetch;
+use crate::memory::{prefetch, prefetch_all};
 use crate::rules::get_key_fingerprint;
 use crate::state::State;
 use crate::store::{CellReader, SlotHints, StateStore};
 
-/// How many operations each step of `Prefetcher` is ahead of the next.
-const STEP_DISTANCE: usize = 32;
+/// How many operations the first step of `Prefetcher` is ahead of the second.
+const STEP_DISTANCE: usize = 64;
 
 fn is_release(operation: &Operation) -> bool {
     matches!(operation.kind, OperationKind::Capture | OperationKind::Void | OperationKind::ExpireHold)
@@ -33,7 +33,7 @@ impl Prefetcher {
         hints: &mut [SlotHints],
     ) {
         let [first, second] = [0, 1].map(|step| {
-            let count = operations.len().min(end + (2 - step) * STEP_DISTANCE);
+            let count = operations.len().min(end + (1 - step) * STEP_DISTANCE);
             std::mem::replace(&mut self.counts[step], count)..count
         });
         state.find_release_hints(&operations[first.clone()], &mut hints[first.clone()]);
@@ -70,12 +70,12 @@ impl State {
     /// Starts loading the records at `hints`, their links, and the filter's cells for the keys of `operations`.
     fn prefetch_records(&self, operations: &[Operation], hints: &[SlotHints]) {
         if self.key_range.end > 0 {
-            operations.iter().filter_map(get_key_fingerprint).for_each(|key| self.keys.prefetch_filter(&key));
+            self.keys.prefetch_filter(operations.iter().filter_map(get_key_fingerprint));
         }
         let slots = hints.as_flattened().iter().map(|hint| *hint as usize);
-        slots.clone().for_each(|slot| self.tables.accounts.prefetch_cell(slot));
+        prefetch_all(&self.tables.accounts.cells, slots.clone());
         if self.has_terms() {
-            slots.for_each(|slot| prefetch(self.tables.get_cells(TableId::Links), slot / LINKS_PER_CELL, 1));
+            prefetch_all(self.tables.get_cells(TableId::Links), slots.map(|slot| slot / LINKS_PER_CELL));
         }
     }
 
@@ -83,7 +83,7 @@ impl State {
     fn prefetch_keys_and_terms(&self, operations: &[Operation], hints: &[SlotHints]) {
         if let Some(table) = self.tables.get_table(TableId::Terms) {
             let slots = hints.as_flattened().iter().filter_map(|hint| self.find_terms_slot(*hint));
-            slots.for_each(|slot| table.prefetch_cell(slot as usize));
+            slots.for_each(|slot| prefetch(&table.cells, slot as usize, 1));
             let holds = operations.iter().filter(|operation| operation.kind == OperationKind::Hold);
             holds.for_each(|hold| self.side_index.prefetch_hold(hold.id.as_bytes()));
         }

@@ -7,15 +7,15 @@ use attestlog_types::tables::{Cell, TableId};
 use rayon::ThreadPool;
 
 use crate::ExecutionPath;
-use crate::memory::{MappedArray, prefetch};
+use crate::memory::{MappedArray, prefetch_all};
 use crate::sort::sort_by_slot;
 use crate::undo::IndexedValues;
 
 /// The size of `Table::recent_writes`, which stays in the second-level cache.
 const RECENT_WRITE_COUNT: usize = 8192;
 const NO_INDEX: u32 = u32::MAX;
-/// How many writes ahead `take_sorted_writes` prefetches.
-const PREFETCH_DISTANCE: usize = 32;
+/// The writes whose cache misses overlap in `take_sorted_writes`.
+const PREFETCH_BATCH_SIZE: usize = 96;
 
 /// Copies of the leaves with a changed cell, by ascending index. They are hashed while later blocks change the table.
 pub(crate) type ChangedLeaves = IndexedValues<[u8; LEAF_BYTES]>;
@@ -58,12 +58,6 @@ impl Table {
     /// Sets the number of cells. New cells are zero.
     pub fn resize(&mut self, cell_count: usize, pool: Option<&ThreadPool>) {
         self.cells.resize_and_prefault(cell_count, pool);
-    }
-
-    /// Starts loading what `edit_cell` needs. `index` may be out of bounds.
-    #[inline(always)]
-    pub fn prefetch_cell(&self, index: usize) {
-        prefetch(&self.cells, index, 1);
     }
 
     /// Returns an existing cell for writing, after saving what the block needs to undo the write.
@@ -116,12 +110,10 @@ impl Table {
             (IndexedValues::with_capacity(keys.len()), ChangedLeaves::with_capacity(keys.len()));
         let split_key = |key: u64| ((key >> 32) as usize, key as u32 as usize);
         for (key_index, &key) in keys.iter().enumerate() {
-            if let Some(&key) =
-                keys.get(key_index + PREFETCH_DISTANCE).filter(|_| path == ExecutionPath::Tuned)
-            {
-                let (index, write) = split_key(key);
-                prefetch(all_leaves, index / LEAF_ACCOUNTS, 1);
-                prefetch(&self.writes.values, write, 1);
+            if path == ExecutionPath::Tuned && key_index.is_multiple_of(PREFETCH_BATCH_SIZE) {
+                let batch = keys[key_index..keys.len().min(key_index + PREFETCH_BATCH_SIZE)].iter();
+                prefetch_all(all_leaves, batch.clone().map(|key| split_key(*key).0 / LEAF_ACCOUNTS));
+                prefetch_all(&self.writes.values, batch.map(|key| split_key(*key).1));
             }
             let (index, write) = split_key(key);
             let old = &self.writes.values[write];

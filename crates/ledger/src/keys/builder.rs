@@ -13,7 +13,7 @@ use crate::keyed_hash::KeyedHasher;
 use crate::{LedgerConfig, map_in_pool};
 
 /// Insertions whose cache misses overlap.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_BATCH_SIZE: usize = 128;
 /// Runs that are checked at once, in 1 MiB each.
 const CHECK_BATCH_SIZE: usize = 32;
 
@@ -109,8 +109,9 @@ impl KeyQueueBuilder {
     fn insert_keys(&mut self, run: u64, cells: &[Cell]) {
         let (keys, live_pages): (&[KeyRecord], _) = (zerocopy::transmute_ref!(cells), self.get_live_pages());
         for (index, key) in keys.iter().enumerate() {
-            if let Some(later_key) = keys.get(index + PREFETCH_DISTANCE) {
-                self.filter.prefetch_key(&later_key.fingerprint);
+            if index.is_multiple_of(PREFETCH_BATCH_SIZE) {
+                self.filter
+                    .prefetch_keys(keys[index..].iter().take(PREFETCH_BATCH_SIZE).map(|key| key.fingerprint));
             }
             self.filter.insert_key(&key.fingerprint, run * RUN_PAGES + index as u64 / PAGE_KEYS, &live_pages);
         }

@@ -86,9 +86,8 @@ impl KeyQueue {
     }
 
     /// Starts loading the part of the filter that `find_key` needs.
-    #[inline(always)]
-    pub fn prefetch_filter(&self, fingerprint: &KeyFingerprint) {
-        self.filter.prefetch_key(fingerprint);
+    pub fn prefetch_filter(&self, fingerprints: impl Iterator<Item = KeyFingerprint>) {
+        self.filter.prefetch_keys(fingerprints);
     }
 
     /// Starts the reads from disk that `find_key` needs.

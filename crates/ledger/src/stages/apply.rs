@@ -15,8 +15,8 @@ use crate::table::ChangedLeaves;
 use crate::undo::{ByTable, OldCells};
 use crate::{ExecutionError, ExecutionPath, Ledger, ReadError, Stage};
 
-/// The cache misses of one batch overlap with the rules of an earlier one.
-const BATCH_SIZE: usize = 16;
+/// Operations whose cache misses overlap.
+const BATCH_SIZE: usize = 64;
 
 /// A block whose writes are in the cells. Pass it to `Ledger::seal_block` or `Ledger::seal_body`.
 #[must_use]

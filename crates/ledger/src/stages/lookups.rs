@@ -13,10 +13,8 @@ use crate::store::SlotHints;
 
 /// A part of this many operations repays waking a thread.
 pub(super) const PART_SIZE: usize = 4096;
-/// The index is locked for this many operations at a time, because opening an account waits for it.
-const BATCH_SIZE: usize = 512;
-/// How many accounts ahead the index is prefetched. A load takes as long as about 50 overlapping ones.
-const PREFETCH_DISTANCE: usize = 64;
+/// The cache misses of this many operations overlap. The index is unlocked after them, for the opening of accounts.
+const BATCH_SIZE: usize = 128;
 
 struct Part {
     /// The tags of the accounts, and then their probable slots.
@@ -31,13 +29,8 @@ impl Part {
         }
         for batch in self.values.chunks_mut(BATCH_SIZE) {
             let (index, values) = (index.read(), batch.as_flattened_mut());
-            values.iter().take(PREFETCH_DISTANCE).for_each(|tag| index.prefetch_tag(*tag));
-            for offset in 0..values.len() {
-                if let Some(tag) = values.get(offset + PREFETCH_DISTANCE) {
-                    index.prefetch_tag(*tag);
-                }
-                values[offset] = index.guess_slot(values[offset]);
-            }
+            index.prefetch_tags(values);
+            values.iter_mut().for_each(|value| *value = index.guess_slot(*value));
         }
     }
 }
