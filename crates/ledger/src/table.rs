@@ -1,19 +1,21 @@
 //! One array of cells, and the log of what the current block overwrote.
 
-use std::io;
+use std::{io, mem};
 
 use attestlog_types::state::{LEAF_ACCOUNTS, LEAF_BYTES};
 use attestlog_types::tables::{Cell, TableId};
 use rayon::ThreadPool;
 
 use crate::ExecutionPath;
-use crate::memory::{MappedArray, prefetch};
+use crate::memory::{MappedArray, prefetch_all};
 use crate::sort::sort_by_slot;
 use crate::undo::IndexedValues;
 
-const WORD_BITS: usize = u64::BITS as usize;
-/// How many writes ahead `take_sorted_writes` prefetches.
-const PREFETCH_DISTANCE: usize = 32;
+/// The size of `Table::recent_writes`, which stays in the second-level cache.
+const RECENT_WRITE_COUNT: usize = 8192;
+const NO_INDEX: u32 = u32::MAX;
+/// The writes whose cache misses overlap in `take_sorted_writes`.
+const PREFETCH_BATCH_SIZE: usize = 96;
 
 /// Copies of the leaves with a changed cell, by ascending index. They are hashed while later blocks change the table.
 pub(crate) type ChangedLeaves = IndexedValues<[u8; LEAF_BYTES]>;
@@ -32,9 +34,10 @@ impl ChangedLeaves {
 
 pub(crate) struct Table {
     pub cells: MappedArray<Cell>,
-    /// One bit for each cell, set while the cell is in `writes`.
-    written_bits: MappedArray<u64>,
-    /// The content that each written cell had before the block, in order of first write.
+    /// By the low bits of a cell's index, the last such index in `writes`. It keeps most repeats out of `writes`, and
+    /// unlike a bit for each cell it causes no cache miss.
+    recent_writes: Box<[u32; RECENT_WRITE_COUNT]>,
+    /// The content of cells before a write of the current block, in order. The first element for a cell counts.
     writes: IndexedValues<Cell>,
     sort_keys: Vec<u64>,
     sort_scratch: Vec<u64>,
@@ -43,10 +46,9 @@ pub(crate) struct Table {
 impl Table {
     /// Reserves address space for the largest table `id`.
     pub fn new(id: TableId) -> io::Result<Self> {
-        let capacity = id.get_max_cell_count();
         Ok(Self {
-            cells: MappedArray::with_capacity(capacity)?,
-            written_bits: MappedArray::with_capacity(capacity.div_ceil(WORD_BITS))?,
+            cells: MappedArray::with_capacity(id.get_max_cell_count())?,
+            recent_writes: Box::new([NO_INDEX; RECENT_WRITE_COUNT]),
             writes: IndexedValues::default(),
             sort_keys: Vec::new(),
             sort_scratch: Vec::new(),
@@ -56,25 +58,13 @@ impl Table {
     /// Sets the number of cells. New cells are zero.
     pub fn resize(&mut self, cell_count: usize, pool: Option<&ThreadPool>) {
         self.cells.resize_and_prefault(cell_count, pool);
-        let word_count = self.written_bits.len().max(cell_count.div_ceil(WORD_BITS));
-        self.written_bits.resize_and_prefault(word_count, pool);
-    }
-
-    /// Starts loading what `edit_cell` needs. `index` may be out of bounds.
-    #[inline(always)]
-    pub fn prefetch_cell(&self, index: usize) {
-        prefetch(&self.cells, index, 1);
-        prefetch(&self.written_bits, index / WORD_BITS, 1);
     }
 
     /// Returns an existing cell for writing, after saving what the block needs to undo the write.
     #[inline(always)]
     pub fn edit_cell(&mut self, index: u32) -> &mut Cell {
         let cell = &mut self.cells[index as usize];
-        let (word, bit) =
-            (&mut self.written_bits[index as usize / WORD_BITS], 1 << (index as usize % WORD_BITS));
-        if *word & bit == 0 {
-            *word |= bit;
+        if mem::replace(&mut self.recent_writes[index as usize % RECENT_WRITE_COUNT], index) != index {
             self.writes.push(index, *cell);
         }
         cell
@@ -101,35 +91,33 @@ impl Table {
 
     /// Ends the block. Returns the old content of each cell that differs, in ascending order, and the leaves.
     pub fn take_sorted_writes(&mut self, path: ExecutionPath) -> (IndexedValues<Cell>, ChangedLeaves) {
+        self.clear_recent_writes();
         let keys = &mut self.sort_keys;
         keys.clear();
         keys.extend(
             self.writes.indexes.iter().zip(0..).map(|(&index, write)| u64::from(index) << 32 | write),
         );
+        let cells = &self.cells[..];
+        // A cell is out of bounds if a failed group added it.
+        keys.retain(|key| (key >> 32) < cells.len() as u64);
         match path {
-            ExecutionPath::Tuned => {
-                sort_by_slot(keys, &mut self.sort_scratch, self.written_bits.len() * WORD_BITS)
-            }
+            ExecutionPath::Tuned => sort_by_slot(keys, &mut self.sort_scratch, cells.len()),
             ExecutionPath::Plain => keys.sort_unstable(),
         }
-        let (cells, written_bits) = (&self.cells[..], &mut self.written_bits[..]);
+        keys.dedup_by_key(|key| *key >> 32);
         let all_leaves = self.cells.as_padded_groups();
         let (mut old_cells, mut leaves) =
             (IndexedValues::with_capacity(keys.len()), ChangedLeaves::with_capacity(keys.len()));
         let split_key = |key: u64| ((key >> 32) as usize, key as u32 as usize);
         for (key_index, &key) in keys.iter().enumerate() {
-            if let Some(&key) =
-                keys.get(key_index + PREFETCH_DISTANCE).filter(|_| path == ExecutionPath::Tuned)
-            {
-                let (index, write) = split_key(key);
-                prefetch(all_leaves, index / LEAF_ACCOUNTS, 1);
-                prefetch(&self.writes.values, write, 1);
+            if path == ExecutionPath::Tuned && key_index.is_multiple_of(PREFETCH_BATCH_SIZE) {
+                let batch = keys[key_index..keys.len().min(key_index + PREFETCH_BATCH_SIZE)].iter();
+                prefetch_all(all_leaves, batch.clone().map(|key| split_key(*key).0 / LEAF_ACCOUNTS));
+                prefetch_all(&self.writes.values, batch.map(|key| split_key(*key).1));
             }
             let (index, write) = split_key(key);
-            written_bits[index / WORD_BITS] = 0;
             let old = &self.writes.values[write];
-            // A cell is out of bounds if a failed group added it.
-            if cells.get(index).is_some_and(|new| new != old) {
+            if cells[index] != *old {
                 old_cells.push(index as u32, *old);
                 let leaf_index = index / LEAF_ACCOUNTS;
                 if leaves.indexes.last() != Some(&(leaf_index as u32)) {
@@ -141,11 +129,16 @@ impl Table {
         (old_cells, leaves)
     }
 
-    /// Ends the block without sorting, and returns the old content of every written cell.
+    /// Ends the block without sorting, and returns `writes`.
     pub fn take_writes(&mut self) -> IndexedValues<Cell> {
-        let written_bits = &mut self.written_bits[..];
-        self.writes.indexes.iter().for_each(|&index| written_bits[index as usize / WORD_BITS] = 0);
-        std::mem::take(&mut self.writes)
+        self.clear_recent_writes();
+        mem::take(&mut self.writes)
+    }
+
+    fn clear_recent_writes(&mut self) {
+        for index in &self.writes.indexes {
+            self.recent_writes[*index as usize % RECENT_WRITE_COUNT] = NO_INDEX;
+        }
     }
 }
 
