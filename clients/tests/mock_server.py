@@ -24,7 +24,9 @@ from proof_builder import (
 )
 
 CLOSE_CONNECTION = object()
-NOT_FOUND_REPLY, UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (struct.pack("<BBI", 0, tag, 0) for tag in (2, 3, 7, 8))
+NOT_FOUND_REPLY, UNAVAILABLE_REPLY, PRUNED_REPLY, POSSIBLY_PRUNED_REPLY = (
+    struct.pack("<BBI", 0, tag, 0) for tag in (2, 3, 7, 8)
+)
 
 
 def list_variants(enum_name):
@@ -185,7 +187,11 @@ class MockLog:
     def copy_prefix(self, height):
         prefix = MockLog()
         prefix.headers, prefix.blocks = self.headers[: height + 1], self.blocks[: height + 1]
-        prefix.finalities, prefix.incarnation, prefix.links = self.finalities[: height + 1], self.incarnation, [*self.links]
+        prefix.finalities, prefix.incarnation, prefix.links = (
+            self.finalities[: height + 1],
+            self.incarnation,
+            [*self.links],
+        )
         return prefix
 
     def prove_freshness(self, request):

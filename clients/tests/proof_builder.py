@@ -73,7 +73,16 @@ def build_finality(*headers, signers=(0, 1, 2), phase=1, cluster_id=None, sign=s
     return encoded[0] + encode_list(encoded[1:]) + b"\1" + certificate
 
 
-def sign_as_quorum(tag, version, payload, fields=b"", incarnation=b"", cluster_id=GENESIS.cluster_id, sign=sign_digest, signers=(0, 1, 2)):
+def sign_as_quorum(
+    tag,
+    version,
+    payload,
+    fields=b"",
+    incarnation=b"",
+    cluster_id=GENESIS.cluster_id,
+    sign=sign_digest,
+    signers=(0, 1, 2),
+):
     digest = compute_digest(tag, cluster_id, payload + fields, version, incarnation)
     return encode_list([struct.pack("<H", index) + fields + sign(index, digest) for index in signers])
 

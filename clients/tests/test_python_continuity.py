@@ -7,7 +7,15 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
-from attestlog import Cursor, LogDivergedError, ProofVerifier, Status, UnavailableError, VerificationError, create_transfer
+from attestlog import (
+    Cursor,
+    LogDivergedError,
+    ProofVerifier,
+    Status,
+    UnavailableError,
+    VerificationError,
+    create_transfer,
+)
 from mock_server import (
     POSSIBLY_PRUNED_REPLY,
     PRUNED_REPLY,
@@ -77,7 +85,9 @@ def test_longer_pauses_do_not_hide_a_restore(start_server, earlier_count, later_
         client.read_head()
 
 
-@pytest.mark.parametrize("reply", [PRUNED_REPLY, POSSIBLY_PRUNED_REPLY, UNAVAILABLE_REPLY], ids=["pruned", "down", "busy"])
+@pytest.mark.parametrize(
+    "reply", [PRUNED_REPLY, POSSIBLY_PRUNED_REPLY, UNAVAILABLE_REPLY], ids=["pruned", "down", "busy"]
+)
 @pytest.mark.parametrize("gap_length", [0, 1])
 def test_restore_is_noticed_without_the_replaced_height(start_server, reply, gap_length):
     log = MockLog()
@@ -117,9 +127,14 @@ def test_stored_receipt_is_valid_and_renewed_only_if_its_block_survives(start_se
     for height, is_kept in [(3, True), (1, False)]:
         recovered_log = log.copy_prefix(3)
         recovered_log.restore_height(height)
-        client = create_client(serve_log(start_server, recovered_log, withhold_old_headers(recovered_log, PRUNED_REPLY)))
+        client = create_client(
+            serve_log(start_server, recovered_log, withhold_old_headers(recovered_log, PRUNED_REPLY))
+        )
         client.read_head()
-        for verify_receipt in (ProofVerifier(GENESIS, epoch_proofs=client.epoch_proofs).verify_receipt, client.renew_receipt):
+        for verify_receipt in (
+            ProofVerifier(GENESIS, epoch_proofs=client.epoch_proofs).verify_receipt,
+            client.renew_receipt,
+        ):
             if is_kept:
                 verify_receipt(receipt)
                 continue

@@ -155,7 +155,7 @@ def test_server_cannot_answer_a_key_with_the_receipt_of_another_attempt(cluster,
             replies.append(reply)
         return replies[0] if replies else 503
 
-    client = connect(start_server(get_reply=replay_first_reply))
+    client = connect(start_server(get_reply=replay_first_reply, prove_freshness=partial(forward_request, cluster)))
     assert get_statuses(client.submit(create_transfer(payer, payee, 1), key=f"order-{payer}")) == ["committed"]
     assert get_statuses(client.submit(retry, key=f"order-{payer}", timeout=0.3)) == ["pending"]
 
@@ -168,6 +168,6 @@ def test_read_passes_over_a_server_that_sends_one_byte_at_a_time(cluster, connec
                 handler.wfile.write(b"x")
                 time.sleep(0.1)
 
-    # The timeout is below the 7 s of one attempt, so the first server must get only its share, which is a quarter.
+    # The timeout is below the 7 s of one attempt, so the read must ask the next server meanwhile.
     client = connect(start_server(stall_reply, prove_freshness=None), cluster.urls["gateway"], nodes=cluster.node_urls)
     assert client.read_balance(next(unused_accounts), timeout=6) == OPENING_BALANCE

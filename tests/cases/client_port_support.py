@@ -134,7 +134,7 @@ class ClientPortHandler(socketserver.StreamRequestHandler):
         with contextlib.suppress(OSError):
             self.run_handshake()
             self.read_frame()
-            self.write_frame(b"\1\1\1\1\1")  # Ok, with every scope
+            self.write_frame(b"\1\1\1\1\1" + bytes(32))  # Ok, with every scope and the initial incarnation
             while True:
                 if (frame := self.read_frame())[0] == QUERY_REQUEST_TAG:
                     threading.Thread(target=self.answer_request, args=[frame], daemon=True).start()

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeError;
-use crate::peer::{Peer, confirm_committee, fetch_links};
+use crate::peer::{Peer, compare_head, confirm_committee, fetch_links};
 use crate::verifier::{ProofVerifier, is_same_committee};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -140,7 +140,12 @@ impl Cluster {
                     return Err(NodeError::Unreachable(error.to_string()));
                 }
             }
-            result.map_err(|error| NodeError::from_connect_error(&address, &error))
+            let connection = result.map_err(|error| NodeError::from_connect_error(&address, &error))?;
+            // A rollback of every disk needs no recovery, but it closes every connection.
+            if connection.incarnation == self.verifier.get_incarnation() && self.is_isolated() {
+                compare_head(&Address(self, &address)).await?;
+            }
+            Ok(connection)
         };
         let result = connect.await;
         if let Ok(connection) = &result {

@@ -3,7 +3,7 @@
 
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::freshness_proof::FreshnessProof;
-use attestlog_types::wire::{Answer, Query, QueryError, QueryReply};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 use attestlog_types::{FinalityProof, Header, VerifyError};
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, StreamExt, TryStreamExt};
@@ -168,6 +168,25 @@ pub(crate) async fn run_signed_round(peer: &impl Peer) -> Result<u64, NodeError>
     anchor_proofs(peer, vec![&mut head]).await?;
     verifier.verify_finality(&mut head)?;
     Ok(bound.height)
+}
+
+/// Fails if `peer` has another block at the height of the verified head, or a newer one below it.
+pub(crate) async fn compare_head(peer: &impl Peer) -> Result<(), NodeError> {
+    let Some(head) = peer.get_verifier().get_head() else { return Ok(()) };
+    for selector in [BlockSelector::Height(head.header.height), BlockSelector::Latest] {
+        match send_query(peer, 0, Query::Finality(selector)).await {
+            Ok(reply) => {
+                return peer.get_verifier().verify_selected_header(selector, 0, reply.answer).map(drop);
+            }
+            Err(NodeError::Query(QueryError::NotFound(_))) => {}
+            // It lacks that block, or the token cannot read.
+            Err(NodeError::Query(
+                QueryError::Pruned(_) | QueryError::Unavailable(_) | QueryError::Forbidden,
+            )) => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// Lets the verifier count a round that `peer` runs, for a caller without a reader.

@@ -190,10 +190,14 @@ impl<T: Transport> Reader<T> {
         self.query_nodes(self.get_min_height(), query, None, |_, reply| Ok(Verdict::Accept(reply))).await
     }
 
-    /// Fails once a recovery has replaced a block that this process has verified. From then on every read and
+    /// Fails once the log has lost a block that this process has verified. From then on every read and
     /// submission fails.
     pub fn check_log_unchanged(&self) -> Result<(), LogChange> {
         if self.stops_at_log_change { self.shared.verifier.check_log_unchanged() } else { Ok(()) }
+    }
+
+    fn check_head_survived(&self) -> Result<(), LogChange> {
+        if self.stops_at_log_change { self.shared.verifier.check_head_survived() } else { Ok(()) }
     }
 
     pub(crate) fn is_fresh(&self) -> bool {

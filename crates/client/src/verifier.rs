@@ -16,7 +16,7 @@ use attestlog_network::EpochStore;
 use attestlog_types::epoch::{Checkpoint, EpochChain};
 use attestlog_types::membership::TRANSITION_US;
 use attestlog_types::recovery::MAX_ROUND_US;
-use attestlog_types::{Committee, FinalityProof, Genesis, IncarnationId, VerifyError};
+use attestlog_types::{Committee, FinalityProof, Genesis, Header, IncarnationId, VerifyError};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -117,7 +117,11 @@ impl ProofVerifier {
     /// Takes over everything that `parent` has verified. It takes no lock of `parent`, so a child of `fork` can call it.
     pub(crate) fn inherit_state(&self, parent: &Self) {
         let inherited = parent.state.read_value(State::clone);
-        self.update_state(|state| *state = State { certificates: Arc::default(), ..inherited });
+        // The parent's keys build their tables on first use, under a lock.
+        let mut epochs = self.get_epochs().create_candidate();
+        if epochs.append_links(inherited.epochs.get_links(0)).is_ok() {
+            self.update_state(|state| *state = State { epochs, certificates: Arc::default(), ..inherited });
+        }
     }
 
     pub fn get_genesis(&self) -> &Arc<Genesis> {
@@ -166,7 +170,7 @@ impl ProofVerifier {
         self.head_changes.subscribe()
     }
 
-    /// Fails once a recovery has replaced a reported head.
+    /// Fails once the log has lost a reported head.
     #[doc(hidden)]
     pub fn check_head_survived(&self) -> Result<(), LogChange> {
         self.state.read_value(|state| state.log_change).map_or(Ok(()), Err)
@@ -227,10 +231,7 @@ impl ProofVerifier {
         let header = *proof.get_certified_header();
         if let Some(known) = head.map(|head| head.header) {
             if header.timestamp_us.cmp(&known.timestamp_us) != header.height.cmp(&known.height) {
-                return Err(NodeError::InvalidReply(format!(
-                    "no log holds both its block at height {} and the verified one at height {}",
-                    header.height, known.height
-                )));
+                return Err(self.report_fork(&known, &header));
             } else if header.height <= known.height {
                 return Ok(());
             }
@@ -244,6 +245,22 @@ impl ProofVerifier {
             }
             Ok(())
         })
+    }
+
+    /// No log holds both the head `known` and the final block `other`, as after a rollback of every disk. An older block
+    /// is only refused, since a recovery of release 0.3.0 or earlier may have replaced it.
+    fn report_fork(&self, known: &Header, other: &Header) -> NodeError {
+        if other.timestamp_us > known.timestamp_us {
+            self.update_state(|state| {
+                if state.head.as_ref().is_some_and(|head| head.header == *known) {
+                    state.drop_head();
+                }
+            });
+        }
+        NodeError::InvalidReply(format!(
+            "no log holds both its block at height {} and the verified one at height {}",
+            other.height, known.height
+        ))
     }
 
     /// Adopts the later epochs of `candidate` if it is of the same incarnation. Proofs that end below a required
@@ -374,5 +391,24 @@ impl ProofVerifier {
                     && now < start.time + MAX_CONFIRMATION_AGE
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster, build_unexecuted_block};
+
+    use super::*;
+
+    #[test]
+    fn child_inherits_the_head_while_its_parent_updates_it() {
+        let cluster = TestCluster::new(&[1], 1, 1);
+        let header =
+            *build_unexecuted_block(cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &[]).get_header();
+        let certificate = Some(cluster.certify_header(&header));
+        let [parent, child] = [(); 2].map(|()| ProofVerifier::new(EpochChain::new(cluster.genesis.clone())));
+        parent.verify_finality(&mut FinalityProof { header, descendants: Vec::new(), certificate }).unwrap();
+        parent.update_state(|_| child.inherit_state(&parent));
+        assert_eq!(child.get_verified_height(), 1);
     }
 }

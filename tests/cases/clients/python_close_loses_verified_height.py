@@ -9,6 +9,8 @@ import asyncio
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, forward_request, start_cluster, start_proxy
 
+ACCOUNTS_QUERY_TAG = 11
+
 
 async def pay_and_read(client, is_control):
     from attestlog import UnavailableError, create_transfer
@@ -33,7 +35,8 @@ def find_faults(is_control):
 
     def handle_request(method, path, headers, body):
         reply = forward_request(status["gateway_url"], method, path, headers, body)
-        return first_replies.setdefault(path, reply) if path == "/v1/query" else reply
+        is_balance_read = path == "/v1/query" and body[8] == ACCOUNTS_QUERY_TAG
+        return first_replies.setdefault(path, reply) if is_balance_read else reply
 
     with start_cluster() as status, start_proxy(handle_request) as proxy_url:
         from attestlog import AsyncClient

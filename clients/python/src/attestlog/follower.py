@@ -31,7 +31,9 @@ class Cursor:
 
     @classmethod
     def deserialize(cls, text: str) -> Self:
-        match = re.fullmatch("([0-9]{1,20}):([0-9]{1,20}):([0-9]{1,20}):([0-9a-f]{64})(?::([0-9a-f]{64}))?", text.strip())
+        match = re.fullmatch(
+            "([0-9]{1,20}):([0-9]{1,20}):([0-9]{1,20}):([0-9a-f]{64})(?::([0-9a-f]{64}))?", text.strip()
+        )
         if not match:
             raise ValueError(f"cursor must be POSITION:HEIGHT:TIMESTAMP:HASH[:INCARNATION], got {text!r}")
         incarnation = bytes.fromhex(match[5]) if match[5] else bytes(32)

@@ -161,6 +161,7 @@ impl<T: Transport> Reader<T> {
                         break;
                     }
                     let verdict = reply.and_then(|reply| judge(peer, reply));
+                    self.check_head_survived()?;
                     // A committee that began while `judge` ran can have made a valid reply fail.
                     if verdict.is_err() && is_outdated() {
                         break;

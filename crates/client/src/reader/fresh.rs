@@ -96,9 +96,7 @@ impl<T: Transport> Reader<T> {
     pub(super) async fn wait_for_round(&self, mut joined: JoinedRound<T>) -> Result<u64, ReadError> {
         let verifier = self.get_verifier();
         loop {
-            if self.stops_at_log_change {
-                verifier.check_head_survived()?;
-            }
+            self.check_head_survived()?;
             let result = T::wait_for_round(self, &joined.round).await;
             let Ok(height) = result else {
                 verifier.record_failed_round();

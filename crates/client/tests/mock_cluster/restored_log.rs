@@ -132,6 +132,19 @@ async fn idle_reader_never_serves_the_restored_log() {
 }
 
 #[tokio::test]
+async fn idle_reader_never_serves_a_log_that_was_rolled_back_without_a_recovery() {
+    for height in [3, ORIGINAL_HEIGHT, 9] {
+        let cluster = start_cluster();
+        let reader = cluster.create_reader();
+        reader.confirm_fresh_height().await.unwrap();
+        let mut chain = cluster.lock_chain().copy_prefix(1);
+        append_blocks(&mut chain, height);
+        cluster.restart_with_log(chain, ALL_NODES).await;
+        assert_log_changed(reader.read_account(1).await);
+    }
+}
+
+#[tokio::test]
 async fn reader_follows_a_second_recovery_from_an_earlier_backup_only_if_its_head_survives() {
     for reads_first_recovery in [false, true] {
         let cluster = start_cluster();
