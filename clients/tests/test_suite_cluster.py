@@ -10,7 +10,7 @@ from functools import partial
 from uuid import UUID
 
 import pytest
-from attestlog import UnavailableError, create_open_account, create_transfer
+from attestlog import RequestError, UnavailableError, create_open_account, create_transfer
 from client_cluster import create_client
 from drivers import ClientError, Driver, get_statuses
 from mock_server import CLOSE_CONNECTION, forward_request
@@ -121,7 +121,8 @@ def test_unknown_account_needs_a_third_of_the_stake_and_a_confirmed_epoch(cluste
     with pytest.raises(UnavailableError):
         client.read_account(UNKNOWN_ACCOUNT, min_height=0, timeout=2)
     gateway.prove_freshness = None
-    assert client.read_account(UNKNOWN_ACCOUNT, min_height=0) is None
+    with pytest.raises(RequestError, match="does not exist"):
+        client.read_account(UNKNOWN_ACCOUNT, min_height=0)
 
 
 @pytest.mark.parametrize("is_signing", [False, True], ids=["gateway-signs", "client-signs"])

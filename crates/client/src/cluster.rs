@@ -160,6 +160,9 @@ impl Cluster {
                 if cluster.is_isolated() {
                     cluster.search_links(cluster.list_configured_addresses(false)).await;
                 }
+                if cluster.is_isolated() {
+                    cluster.verifier.record_missing_quorum();
+                }
             });
         }
         result

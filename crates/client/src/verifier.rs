@@ -56,7 +56,7 @@ struct State {
     left_incarnations: Vec<IncarnationId>,
     /// Never cleared.
     log_change: Option<LogChange>,
-    /// The boundary that a running incarnation of retired keys has dropped, and whether a round has failed since.
+    /// The boundary that a running incarnation of retired keys has dropped, and whether a quorum was missing since.
     dispute: Option<(u64, bool)>,
 }
 
@@ -363,7 +363,8 @@ impl ProofVerifier {
         })
     }
 
-    pub(crate) fn record_failed_round(&self) {
+    /// Call it when a round has failed, or when no node of this incarnation is connected.
+    pub(crate) fn record_missing_quorum(&self) {
         self.state.update_value(|state| state.dispute = state.dispute.map(|(height, _)| (height, true)));
     }
 

@@ -5,6 +5,7 @@
 //! is covered. A new route of the gateway fails `gateway.rs`.
 
 #[path = "../../../client/tests/mock_cluster/chain.rs"]
+#[expect(dead_code, reason = "the client's tests use the rest")]
 mod chain;
 #[path = "../../../client/tests/mock_cluster/cluster.rs"]
 #[expect(dead_code, reason = "the client's tests use the rest")]

@@ -39,7 +39,7 @@ impl HttpReader {
                     result => result.map(|proof| Some(proof.header)).map_err(RenewalError::Source),
                 }
             };
-            result = check_receipt_in_log(receipt, |height| read_header(height)).await.and(result);
+            result = check_receipt_in_log(receipt, read_header).await.and(result);
         }
         match result {
             Err(RenewalError::Source(error)) => Err(error),

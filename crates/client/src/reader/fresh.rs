@@ -99,7 +99,7 @@ impl<T: Transport> Reader<T> {
             self.check_head_survived()?;
             let result = T::wait_for_round(self, &joined.round).await;
             let Ok(height) = result else {
-                verifier.record_failed_round();
+                verifier.record_missing_quorum();
                 return self.check_log_unchanged().map_err(ReadError::from).and(result);
             };
             if verifier.finish_round(&joined.start, height)? {
