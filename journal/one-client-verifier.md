@@ -42,7 +42,15 @@ With that, one round serves every server, as on the client port, and a balance r
 - "Every client reads before it submits." A submitter whose signer is in the genesis does not, so its head stayed provisional and it paid into the new log. Its connections now need the first round.
 - "One verifier makes the crate a fifth smaller." The change removed 4,789 lines from `src` and added 3,800, for the rules of incarnations, the transport interface and what the tools had on their own.
 
-SIZETABLE
+| Lines of Rust in `crates/client` | With tests | Without |
+| --- | --- | --- |
+| Release 0.3.0 (602a616d) | 18,237 | 14,297 |
+| This change, with the submitter's changes up to it | 18,439 | 13,698 |
+
+The goal of a fifth is missed. The submitter, which this change does not touch, has 3,900 of those lines.
+
+- "Every restore has a recovery proof." A rollback of every disk has none. So a native client compares its head with the first node that it reconnects to, and any client ends at a newer block that contradicts its head.
+- "A child of `fork` can share its parent's committee." Keys build their tables on first use, under a lock. The child builds its own chain from the parent's links.
 
 ## What no design can end
 
