@@ -230,13 +230,13 @@ def test_recover_resumes_the_log_after_half_of_the_stake_lost_its_disks(cluster)
     assert "no verifier named" in cluster.run_failing_command("recover", "sequencer-0", "--accept-risk")
     cluster.stop_node("verifier-2")
     assert "--accept-risk" in cluster.run_failing_command("recover", "verifier-2")
-    assert "reaches view" in cluster.run_failing_command("recover", "verifier-2", "--last-view=0", "--accept-risk")
-    last_view = cluster.run_json("recover", "verifier-2", "--accept-risk")["last_view"]
-    assert last_view > before["view"]
-    cluster.start_node("verifier-2")
+    for name in reversed(VERIFIERS[:3]):
+        cluster.stop_node(name)
+        report = cluster.run_json("recover", name, "--accept-risk")
+        assert report["is_complete"] == (name == "verifier-0")
+        cluster.start_node(name)
 
-    # One recovered verifier completes a quorum, and the other rejoins by the normal rule.
+    # verifier-3 has not approved, and rejoins by the normal rule.
     cluster.wait_until_voting("verifier-2")
     cluster.check_rejoined("verifier-3")
-    assert cluster.fetch_status("verifier-2")["view"] > last_view
     assert cluster.fetch_json(f"/v1/blocks/{before['height']}", server="verifier-3")["hash"] == before["chain_head"]

@@ -93,10 +93,11 @@ def test_recover_resumes_the_log_in_a_later_epoch(cluster):
     cluster.kill_nodes("verifier-2")
     shutil.rmtree(data_directory)
 
-    error = cluster.run_failing_command("recover", "verifier-2", "--accept-risk", "--last-view", str(3 * 10**10))
-    assert "no view of epoch 1" in error
-    assert cluster.run_json("recover", "verifier-2", "--accept-risk")["last_view"] // 10**10 == 1
-    cluster.run_command("cluster", "start", "verifier-2")
+    for name in ["verifier-2", "verifier-3"]:
+        cluster.run_command("cluster", "stop", name)
+        report = cluster.run_json("recover", name, "--accept-risk")
+        cluster.run_command("cluster", "start", name)
+    assert report["is_complete"] and report["epoch"] == 1
     cluster.check_recovery()
 
 

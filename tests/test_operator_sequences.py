@@ -469,10 +469,11 @@ class OperatorSequence:
         return disk.source
 
     def recover_quorum(self, amnesiacs):
-        """Recovers as many of `amnesiacs` as a quorum needs, by docs/catch-up.md. Returns the printed heights."""
-        amnesiacs, heights = list(amnesiacs), []
-        while not self.is_below_third(amnesiacs):
-            name = amnesiacs.pop()
+        """Approves for `amnesiacs`, and for other verifiers until a quorum has. Returns the printed heights."""
+        names, heights = [*(name for name in self.list_names("verifier") if name not in amnesiacs), *amnesiacs], []
+        report = {"is_complete": False}
+        while not report["is_complete"]:
+            name = names.pop()
             self.run_command("cluster", "stop", name)
             report = json.loads(self.run_command("recover", name, "--accept-risk", "--json"))
             # It may also name the nodes that the latest epoch removed.

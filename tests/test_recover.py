@@ -69,15 +69,14 @@ def test_documented_procedure_keeps_the_payment_that_only_the_observer_holds(clu
     assert has_synced_state == bool(max_replay_entries)
 
 
-def test_recover_with_last_view_asks_an_observer_that_is_not_ready(cluster):
-    # The observer's view must exceed that of the backup, or the error names a verifier.
-    cluster.apply_tuning(term="500ms")
+def test_recover_asks_an_observer_that_is_not_ready(cluster):
     payment, result = lose_payment(cluster)
     cluster.run_command("cluster", "stop", OBSERVER)
     cluster.run_command("cluster", "start", OBSERVER)
     assert not wait_until(lambda: cluster.get_status(OBSERVER), "the observer answers")["ready"]
-    assert f"{OBSERVER} reaches view" in cluster.run_failing_command("recover", VERIFIERS[0], "--last-view=0")
+    assert f"held by {OBSERVER}" in cluster.run_failing_command("recover", VERIFIERS[0])
     for name in VERIFIERS[:3]:
+        # Scripts for release 0.3.0 pass --last-view.
         reply = cluster.run_json("recover", name, "--last-view=40", "--accept-risk")
         assert reply["height"] > result["height"]
     cluster.run_command("cluster", "up")
@@ -89,12 +88,12 @@ def test_recovered_cluster_waits_for_a_stopped_observer_whose_disk_recover_read(
     cluster.run_command("cluster", "stop", OBSERVER)
     observer_directory = cluster.get_data_directory(OBSERVER)
     moved_directory = observer_directory.rename(cluster.working_directory / "moved")
-    assert f"not consulted: {OBSERVER}" in cluster.run_failing_command("recover", VERIFIERS[0], "--last-view=40")
+    assert f"not consulted: {OBSERVER}" in cluster.run_failing_command("recover", VERIFIERS[0])
     moved_directory.rename(observer_directory)
     for name in VERIFIERS[:3]:
-        cluster.run_command("recover", name, "--last-view=40", "--accept-risk")
+        cluster.run_command("recover", name, "--accept-risk")
     for name in RESTORED_NODES:
         cluster.run_command("cluster", "start", name)
-    wait_until(lambda: (cluster.get_status(VERIFIERS[0]) or {}).get("view", 0) > 42, "two views have failed")
+    wait_until(lambda: (cluster.get_status(VERIFIERS[0]) or {}).get("view", 0) > 2, "two views have failed")
     cluster.run_command("cluster", "start", OBSERVER)
     check_payment_survived(cluster, payment, result)

@@ -42,8 +42,7 @@ def restore_cluster(cluster):
 
 
 def resume_log(cluster):
-    for name in VERIFIERS:
-        cluster.run_command("recover", name, "--accept-risk", "--last-view=60")
+    cluster.run_command("recover", "--accept-risk")
     cluster.run_command("cluster", "up")
 
 
@@ -60,7 +59,7 @@ def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(
     stored_proofs = shutil.copytree(epoch_directory, cluster.working_directory / "epochs")
     restore_cluster(cluster)
     proof_path = cluster.directory / "epochs.bin"
-    error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk", f"--last-view={10**10 + 60}")
+    error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk")
     assert "delete every epochs.bin" in error
     replaced_proofs = proof_path.read_bytes()
     proof_path.unlink()
@@ -96,7 +95,7 @@ def test_log_resumes_from_an_archive_that_is_ahead_of_the_backup(cluster):
 
     wait_until(is_block_archived, "the block is archived", timeout=120)
     restore_cluster(cluster)
-    error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk", "--last-view=60")
+    error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk")
     assert f"the archive of {OBSERVER} reaches" in error
     restore_node(cluster, "sequencer-0", "archive", "--allow-gaps")
     resume_log(cluster)

@@ -180,14 +180,13 @@ class Cluster:
         while self.processes:
             self.processes.popitem()[1].wait()
 
-    def restore_nodes(self, names, backup, *options, last_view=60):
+    def restore_nodes(self, names, backup, *options):
         """Replaces the disks of the stopped nodes `names`, by docs/operations.md and docs/catch-up.md."""
         for name in names:
             shutil.rmtree(self.get_data_directory(name))
             summary = self.run_json_command("restore", name, f"--input={backup}", *options)
         exclusions = [f"--without={name}" for name in self.nodes if not self.get_data_directory(name).exists()]
-        for name in self.verifiers:
-            self.run_command("recover", name, "--accept-risk", f"--last-view={last_view}", *exclusions)
+        self.run_command("recover", "--accept-risk", *exclusions)
         return summary
 
     def change_epoch(self, *changes, timeout="30s", check=True):

@@ -46,6 +46,18 @@ def start_command(*arguments, directory="cluster", **options):
         process.wait()
 
 
+def restore_cluster(status):
+    """Loses every data directory, and resumes the log from the directory `backup`."""
+    run_command("cluster", "down", "--grace-period=1s")
+    for path in list(Path("cluster").rglob("epochs.bin")):
+        path.unlink()
+    for node in status["nodes"]:
+        shutil.rmtree(Path("cluster/data", node["name"]))
+        run_command("restore", node["name"], "--input=backup")
+    run_command("recover", "--accept-risk")
+    run_command("cluster", "up")
+
+
 def create_client_directory(path):
     """Copies the three files that a tool on another machine needs."""
     Path(path, "client").mkdir(parents=True)

@@ -19,8 +19,7 @@ def restore_cluster(names):
     for name in names:
         shutil.rmtree(Path("cluster/data", name))
         run_command("restore", name, "--input=backup")
-    for index in range(3):
-        run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30", f"--without={OBSERVER}")
+    run_command("recover", "--accept-risk", f"--without={OBSERVER}")
     for name in names:
         run_command("cluster", "start", name)
 

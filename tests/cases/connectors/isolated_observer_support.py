@@ -92,8 +92,7 @@ def start_restored_cluster(is_replaced_log_longer=False, run_before_first_block=
             for name in names:
                 shutil.rmtree(Path("cluster/data", name))
                 run_command("restore", name, "--input=backup")
-            for index in range(3):
-                run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30", f"--without={OBSERVER}")
+            run_command("recover", "--accept-risk", f"--without={OBSERVER}")
             if run_before_first_block:
                 for name in filter(lambda name: name.startswith("verifier"), list(names)):
                     run_command("cluster", "start", name)

@@ -4,23 +4,18 @@ The trigger is that the client has submitted another payment within the 2 s befo
 has. With --control, it submits nothing after the restore.
 """
 
-import shutil
 import time
-from pathlib import Path
 
 import attestlog
 from case_support import IS_CONTROL, run_case, wait_until
-from connectors_support import SHORT_ID_WINDOW, run_command, send_request, start_cluster, submit_transfer
-
-
-def restore_cluster(status):
-    run_command("cluster", "down", "--grace-period=1s")
-    for node in status["nodes"]:
-        shutil.rmtree(Path("cluster/data", node["name"]))
-        run_command("restore", node["name"], "--input=backup")
-    for index in range(3):
-        run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30")
-    run_command("cluster", "up")
+from connectors_support import (
+    SHORT_ID_WINDOW,
+    restore_cluster,
+    run_command,
+    send_request,
+    start_cluster,
+    submit_transfer,
+)
 
 
 def find_faults():

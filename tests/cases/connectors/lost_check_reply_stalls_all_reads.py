@@ -1,6 +1,7 @@
 """One connection that loses its packets must delay only the reads that use it.
 
-A proxy before the gateway discards the replies of one connection, from the check for a restore on. The others work.
+A proxy before the gateway discards the replies of one connection, from the first, second or third request on. The
+others work.
 The application reads a balance every 100 ms, with a timeout of 2 s. With `--control` the proxy discards nothing.
 """
 
@@ -12,13 +13,12 @@ import attestlog
 from case_support import BASE_PORT, IS_CONTROL, run_case
 from connectors_support import start_cluster
 
-IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 PROXY_PORT, READ_COUNT = BASE_PORT + 90, 80
 
 
-async def run_reads(status):
-    request_paths, is_armed = [], False
+async def run_reads(status, lost_request_number):
+    request_paths, is_armed, proxy_port = [], False, PROXY_PORT + lost_request_number
 
     async def relay_connection(client_reader, client_writer):
         server_reader, server_writer = await asyncio.open_connection("127.0.0.1", BASE_PORT)
@@ -29,8 +29,7 @@ async def run_reads(status):
             while data := await client_reader.read(65536):
                 if is_armed and data.startswith(b"POST"):
                     request_paths.append(data.split()[1].decode())
-                    # After the pause come the freshness round, the read and its check.
-                    is_lost |= len(request_paths) == 3 and not IS_CONTROL
+                    is_lost |= len(request_paths) == lost_request_number and not IS_CONTROL
                 server_writer.write(data)
 
         async def relay_replies():
@@ -40,8 +39,8 @@ async def run_reads(status):
 
         await asyncio.gather(relay_requests(), relay_replies(), return_exceptions=True)
 
-    await asyncio.start_server(relay_connection, "127.0.0.1", PROXY_PORT)
-    servers = {"gateway_urls": [f"http://127.0.0.1:{PROXY_PORT}"], "gateway_token": status["token"]}
+    await asyncio.start_server(relay_connection, "127.0.0.1", proxy_port)
+    servers = {"gateway_urls": [f"http://127.0.0.1:{proxy_port}"], "gateway_token": status["token"]}
     async with attestlog.AsyncClient(attestlog.Genesis.load_file("cluster/genesis.json"), **servers) as client:
         await client.read_account(1)
         await asyncio.sleep(3)
@@ -64,7 +63,7 @@ async def run_reads(status):
 def find_faults():
     logging.disable(logging.CRITICAL)
     with start_cluster("--stakes=4,3,3,3") as status:
-        return asyncio.run(run_reads(status))
+        return [fault for number in (1, 2, 3) for fault in asyncio.run(run_reads(status, number))]
 
 
 if __name__ == "__main__":

@@ -6,22 +6,11 @@ With --control, the backup is taken after the payment.
 
 import contextlib
 import json
-import shutil
 from pathlib import Path
 
 import attestlog
 from case_support import IS_CONTROL, run_case
-from connectors_support import run_command, send_request, start_cluster, submit_transfer
-
-
-def restore_cluster(status):
-    run_command("cluster", "down", "--grace-period=1s")
-    for node in status["nodes"]:
-        shutil.rmtree(Path("cluster/data", node["name"]))
-        run_command("restore", node["name"], "--input=backup")
-    for index in range(3):
-        run_command("recover", f"verifier-{index}", "--accept-risk", "--last-view=30")
-    run_command("cluster", "up")
+from connectors_support import restore_cluster, run_command, send_request, start_cluster, submit_transfer
 
 
 def find_faults():

@@ -5,27 +5,10 @@ backup is taken after that change, and before the client's payment. The Python c
 """
 
 import logging
-import shutil
-from pathlib import Path
 
 import attestlog
 from case_support import IS_CONTROL, run_case
-from connectors_support import run_command, run_json, start_cluster, submit_transfer
-
-# Epoch 1 begins at view 10,000,000,000.
-LAST_VIEW = 10_000_000_030 if IS_CONTROL else 30
-
-
-def restore_cluster(status, last_view=LAST_VIEW):
-    run_command("cluster", "down", "--grace-period=1s")
-    for path in list(Path("cluster").rglob("epochs.bin")):
-        path.unlink()
-    for node in status["nodes"]:
-        shutil.rmtree(Path("cluster/data", node["name"]))
-        run_command("restore", node["name"], "--input=backup")
-    for index in range(3):
-        run_command("recover", f"verifier-{index}", "--accept-risk", f"--last-view={last_view}")
-    run_command("cluster", "up")
+from connectors_support import restore_cluster, run_command, run_json, start_cluster, submit_transfer
 
 
 def find_faults():

@@ -7,8 +7,7 @@ import logging
 
 import attestlog
 from case_support import IS_CONTROL, run_case
-from connectors_support import run_command, start_cluster, submit_transfer
-from package_misses_restore_of_earlier_epoch import restore_cluster
+from connectors_support import restore_cluster, run_command, start_cluster, submit_transfer
 
 IS_EXPECTED_TO_FAIL = True
 
@@ -24,7 +23,7 @@ def find_faults():
             run_command("cluster", "rekey", f"verifier-{index}")
         submit_transfer(500)
         client.read_head(timeout=120)
-        restore_cluster(status, last_view=30)
+        restore_cluster(status)
         submit_transfer(7)
         outcome = client.submit_operation(attestlog.create_transfer(3, 4, 11), timeout=5)
         return [] if outcome.status is attestlog.Status.COMMITTED else [f"a new payment is {outcome.status}"]

@@ -12,14 +12,13 @@ from case_support import IS_CONTROL, run_case
 from connectors_support import (
     SHORT_ID_WINDOW,
     enable_retention,
+    restore_cluster,
     run_command,
     start_cluster,
     submit_transfer,
     wait_for_pruning,
 )
-from package_ignores_restore import restore_cluster
 
-IS_EXPECTED_TO_FAIL = True
 SOURCE = "observer-0" if IS_CONTROL else "verifier-0"
 
 

@@ -27,7 +27,13 @@ def change_epoch_before_lost_payment(amount):
     return submit_transfer(amount)
 
 
+def list_epoch_proof_files():
+    """An epoch proof names the members, and a recovery proof does not."""
+    return [str(path) for path in Path("cluster").rglob("epochs.bin") if b"verifier-0" in path.read_bytes()]
+
+
 def delete_epoch_files():
+    assert list_epoch_proof_files()
     for path in list(Path("cluster").rglob("epochs.bin")):
         path.unlink()
 
@@ -49,7 +55,7 @@ def find_faults():
         if outcome.status is attestlog.Status.COMMITTED or not client.checkpoint.startswith("0:"):
             faults.append(f"a new package calls the dropped payment {outcome.status}, at {client.checkpoint}")
         run_command("compare", check=False)
-        if paths := list(map(str, Path("cluster").rglob("epochs.bin"))):
+        if paths := list_epoch_proof_files():
             faults.append(f"the dropped epoch is stored in {paths}")
         if (result := run_command("balance", "2", check=False)).returncode:
             faults.append(f"`balance` failed: {result.stderr.splitlines()[-1][:110]}")

@@ -24,14 +24,14 @@ def restore_cluster(cluster, verifiers, backup_path):
     for name in verifiers + cluster.sequencers:
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.run_command("restore", name, "--input", backup_path, host=name)
-    cluster.start_servers(*cluster.sequencers)
-    for name in cluster.sequencers:
-        wait_until(lambda name=name: cluster.send_request(name, "/v1/status")[0] == 200, 60, f"{name} listens")
+    cluster.start_servers(*verifiers, *cluster.sequencers)
     for name in verifiers:
-        cluster.run_command(
-            "recover", name, "--accept-risk", "--last-view=40", "--without", ",".join(cluster.verifiers), host=name
-        )
-    cluster.start_servers(*verifiers, "gateway")
+        for peer in verifiers + cluster.sequencers:
+            wait_until(lambda: cluster.send_request(peer, "/v1/status")[0] == 200, 60, f"{peer} listens")
+        cluster.stop_processes(name)
+        cluster.run_command("recover", name, "--accept-risk", "--without", RETURNING_NODE, host=name)
+        cluster.start_servers(name)
+    cluster.start_servers("gateway")
     cluster.wait_for_ready(*verifiers, "gateway")
 
 

@@ -28,9 +28,7 @@ def find_faults():
             for path in [*cluster.directory.rglob("epochs.bin"), *cluster.directory.glob("checkpoint")]:
                 path.unlink()
         try:
-            cluster.restore_nodes(
-                cluster.nodes, "after" if IS_CONTROL else "before", last_view=10**10 + 60 if IS_CONTROL else 60
-            )
+            cluster.restore_nodes(cluster.nodes, "after" if IS_CONTROL else "before")
         except RuntimeError as error:
             print(error)
         for name in [*cluster.nodes, "gateway"]:

@@ -51,13 +51,6 @@ def restore_other_nodes(cluster, absent_name):
     cluster.wait_until_ready(others)
 
 
-def wait_until_recovery_is_known(cluster, absent_name):
-    """A node that was not recovered itself learns of the recovery within seconds, and no interface shows that."""
-    for name in set(cluster.list_nodes()) - {absent_name}:
-        path = cluster.path / "data" / name / "segments/replaced-times"
-        wait_until(path.exists, 30, f"{name} has not recorded the recovery")
-
-
 def get_status_number(cluster, name, field):
     """Returns 0 if `name` does not answer, or omits `field`."""
     return cluster.get_status(name).get(field) or 0

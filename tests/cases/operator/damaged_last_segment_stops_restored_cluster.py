@@ -39,7 +39,7 @@ def find_faults():
             summary = cluster.run_json_command("restore", name, "--input=backup", "--allow-gaps")
         print(summary)
         for name in cluster.verifiers:
-            cluster.run_command("recover", name, "--accept-risk", "--last-view=60")
+            cluster.run_command("recover", name, "--accept-risk")
         for name in [*cluster.nodes, "gateway"]:
             cluster.start_process(name)
         # The pruned blocks had no other copy.

@@ -7,7 +7,7 @@ Trigger: verifier-4 returns on its replaced log, and at first reaches only seque
 import signal
 import time
 
-from absent_node_support import STAKES, list_forked_nodes, restore_around_node, wait_until_recovery_is_known
+from absent_node_support import STAKES, list_forked_nodes, restore_around_node
 from case_support import run_case
 from operator_support import start_cluster
 
@@ -17,7 +17,6 @@ NODE, RELAY = "verifier-4", "sequencer-1"
 def find_faults():
     with start_cluster(STAKES, verifiers=5, sequencers=2) as cluster:
         restore_around_node(cluster, NODE, is_ahead=True)
-        wait_until_recovery_is_known(cluster, NODE)
         others = [name for name in cluster.list_nodes() if name not in (NODE, RELAY)]
         cluster.stop_nodes([RELAY])
         cluster.wipe_nodes([RELAY])

@@ -4,7 +4,6 @@ That poll takes 50 ms for each node of the cluster. Trigger: the emptied sequenc
 large cluster. With `--control` the cluster has had no recovery.
 """
 
-from absent_node_support import wait_until_recovery_is_known
 from case_support import IS_CONTROL, run_case
 from operator_support import start_cluster
 
@@ -18,7 +17,6 @@ def find_faults():
             cluster.run_command("backup", "verifier-0", "--output=backup")
             cluster.restore_cluster("backup")
             assert cluster.can_commit(60)
-            wait_until_recovery_is_known(cluster, NODE)
         cluster.stop_nodes([NODE])
         cluster.wipe_nodes([NODE])
         cluster.write_settings([NODE], "[tuning]\nserve_bytes_per_second = 1\n")

@@ -40,7 +40,7 @@ def find_faults():
         cluster.wipe_nodes(cluster.list_nodes())
         for name in cluster.list_nodes():
             cluster.run_command("restore", name, "--input=backup")
-        result = cluster.run_command("recover", "verifier-0", "--accept-risk", "--last-view=60", check=False)
+        result = cluster.run_command("recover", "verifier-0", "--accept-risk", check=False)
         if result.returncode == 0:
             faults.append(f"the archive reaches height {archive_height}, but {result.stdout.strip()}")
         cluster.wipe_nodes(["sequencer-0"])

@@ -14,7 +14,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from case_support import BASE_PORT, create_hex_id, find_binary, poll_until, run_program, wait_until
+from case_support import BASE_PORT, create_hex_id, find_binary, poll_until, run_program
 
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -93,7 +93,8 @@ class Cluster:
         )
 
     def wait_until_ready(self, names, timeout=60):
-        wait_until(lambda: all(self.get_status(name).get("ready") for name in names), timeout, f"{names} are not ready")
+        if not poll_until(lambda: all(self.get_status(name).get("ready") for name in names), timeout):
+            raise TimeoutError(f"timeout of {timeout} s: {names} are not ready\n{self.describe_nodes()}")
 
     def submit_transfer(self, amount=1, timeout=15, **fields):
         transfer = {"id": create_hex_id(), "debit": "1", "credit": "2", "amount": str(amount), **fields}

@@ -46,12 +46,11 @@ def find_faults():
         for name in cluster.nodes:
             shutil.rmtree(cluster.get_data_directory(name))
             cluster.run_command("restore", name, "--input=backup")
-        arguments = ["--accept-risk", "--last-view=60"]
-        print(cluster.run_command("recover", "verifier-0", *arguments, check=False).stderr.splitlines()[-1:])
+        print(cluster.run_command("recover", "verifier-0", "--accept-risk", check=False).stderr.splitlines()[-1:])
         shutil.rmtree(cluster.get_data_directory(OBSERVER))
         print(cluster.run_command("restore", OBSERVER, "--allow-gaps", f"--input={archive}").stdout.strip())
         for name in cluster.verifiers:
-            result = cluster.run_command("recover", name, *arguments, check=False)
+            result = cluster.run_command("recover", name, "--accept-risk", check=False)
             if result.returncode != 0:
                 return [f"recover still refuses after its advice: {result.stderr.splitlines()[-1]}"]
         print(f"the archive's files reach height {height};", result.stdout.strip())

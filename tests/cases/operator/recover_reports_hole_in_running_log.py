@@ -16,10 +16,11 @@ def find_faults():
         cluster.start_all()
         for name in ["verifier-2", NODE] if IS_CONTROL else [NODE]:
             cluster.stop_process(name)
-        errors = [cluster.run_command("recover", NODE, check=False).stderr for _ in range(RUN_COUNT)]
+        results = [cluster.run_command("recover", NODE, check=False) for _ in range(RUN_COUNT)]
+    errors = [result.stdout + result.stderr for result in results]
     print(errors[-1])
     faults = [error.strip().splitlines()[-1] for error in errors if "no log holds heights" in error]
-    assert faults or any("would vote again" in error for error in errors), errors
+    assert faults or all("needs no recovery" in error for error in errors), errors
     return [f"{len(faults)} of {RUN_COUNT} runs say: {faults[0]}"] if faults else []
 
 

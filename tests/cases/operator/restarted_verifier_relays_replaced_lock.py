@@ -12,7 +12,6 @@ from absent_node_support import (
     list_forked_nodes,
     restore_other_nodes,
     wait_for_growth,
-    wait_until_recovery_is_known,
 )
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import start_cluster
@@ -48,7 +47,6 @@ def find_faults():
         cluster.write_settings(others, '[tuning]\nterm = "1h"\n')
         cluster.wipe_nodes([*others, NODE] if IS_CONTROL else others)
         restore_other_nodes(cluster, NODE)
-        wait_until_recovery_is_known(cluster, NODE)
         cluster.send_signal(PAUSED_NODES, signal.SIGSTOP)
         try:
             height = get_status_number(cluster, "verifier-2", "height")

@@ -45,12 +45,11 @@ def find_faults():
         for name in cluster.nodes:
             shutil.rmtree(cluster.get_data_directory(name))
             cluster.run_command("restore", name, "--input=backup")
-        arguments = ["--accept-risk", "--last-view=60"]
-        print(cluster.run_command("recover", "verifier-0", *arguments, check=False).stderr.splitlines()[-1:])
+        print(cluster.run_command("recover", "verifier-0", "--accept-risk", check=False).stderr.splitlines()[-1:])
         shutil.rmtree(cluster.get_data_directory(OBSERVER))
         print(cluster.run_command("restore", OBSERVER, "--allow-gaps", f"--input={archive}").stdout.strip())
         for name in cluster.verifiers:
-            cluster.run_command("recover", name, *arguments)
+            cluster.run_command("recover", name, "--accept-risk")
         for name in [*cluster.nodes, "gateway"]:
             cluster.start_process(name)
         if not IS_CONTROL:

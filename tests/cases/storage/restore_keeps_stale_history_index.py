@@ -36,7 +36,7 @@ def find_faults():
             if cluster.run_command("restore", name, f"--input={cluster.root / 'backup'}", check=IS_CONTROL).returncode:
                 return []
         for name in cluster.verifiers:
-            cluster.run_command("recover", name, "--accept-risk", "--last-view=100")
+            cluster.run_command("recover", name, "--accept-risk")
         cluster.start_all()
         payment = cluster.commit_transfer(debit=7, credit=8)
         status_code, body = cluster.send_request("gateway", "/v1/accounts/7/history")
