@@ -56,7 +56,11 @@ impl Nondeterminism {
 }
 
 /// Returns an empty disk if `disk` is too damaged for a backup.
-fn restore_backup(disk: &MemoryFileSystem, genesis: Arc<Genesis>, config: StorageConfig) -> MemoryFileSystem {
+pub(crate) fn restore_backup(
+    disk: &MemoryFileSystem,
+    genesis: Arc<Genesis>,
+    config: StorageConfig,
+) -> MemoryFileSystem {
     let (data_directory, backup_directory) = (Path::new(DATA_DIRECTORY), Path::new("/backup"));
     let restored = MemoryFileSystem::new(config.seed[0]);
     let write_backup = || {

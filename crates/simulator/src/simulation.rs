@@ -10,6 +10,7 @@ use attestlog_types::{Genesis, Hash, NodeIndex, NodeList, Operation, TransferId,
 use crate::client::Client;
 use crate::operators::Operators;
 use crate::process::Process;
+use crate::readers::Reader;
 use crate::submitters::Submitters;
 use crate::world::{Event, World};
 use crate::{MILLISECOND, Payment, Setup, Usage, Violation, ViolationKind};
@@ -21,6 +22,7 @@ pub struct Simulation {
     pub(crate) client: Client,
     pub(crate) submitters: Submitters,
     pub(crate) operators: Operators,
+    pub(crate) readers: Vec<Reader>,
 }
 
 impl Simulation {
@@ -36,6 +38,7 @@ impl Simulation {
             client: Client { is_submitting: true, ..Client::default() },
             submitters,
             operators: Operators::default(),
+            readers: Vec::new(),
         }
     }
 
@@ -71,9 +74,11 @@ impl Simulation {
         let Some(event) = world.pop_event(deadline_us) else {
             return world.checker.violation.clone().map_or(Ok(false), Err);
         };
+        let client_incarnation = world.checker.get_incarnation();
         match event {
             Event::Process { index, boot, task } => {
                 if boot.is_none() || boot == world.network.get_boot(index) {
+                    world.select_checker(world.get_membership(index).epochs.get_incarnation());
                     let previous_count = mock_signature::get_verification_count();
                     processes[index].run_task(world, task);
                     let count = mock_signature::get_verification_count() - previous_count;
@@ -81,8 +86,14 @@ impl Simulation {
                     client.receive_frames(world, &mut processes[index]);
                 }
             }
-            Event::Start(index) => processes[index].start_node(world),
+            Event::Start(index) => {
+                processes[index].start_node(world);
+                if !world.other_checkers.is_empty() {
+                    self.search_incarnations(index);
+                }
+            }
             Event::Resume(index) => {
+                world.select_checker(world.get_membership(index).epochs.get_incarnation());
                 for task in processes[index].paused_tasks.take().unwrap_or_default() {
                     processes[index].run_task(world, task);
                 }
@@ -91,8 +102,10 @@ impl Simulation {
             Event::Processor(event) => world.handle_processor_event(event),
             Event::RunClient => client.run_step(world, processes),
             Event::RunOperators => self.run_operators(),
+            Event::PollIncarnations => self.poll_incarnations(),
             Event::ResendEnvelopes => client.send_envelopes(world, processes),
         }
+        self.world.select_checker(client_incarnation);
         self.submitters.deliver_frames(&mut self.world, &self.processes);
         self.world.checker.violation.clone().map_or(Ok(true), Err)
     }

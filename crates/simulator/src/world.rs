@@ -13,8 +13,9 @@ use attestlog_network::Lane;
 use attestlog_network::dissemination::SessionId;
 use attestlog_replica::StreamMessage;
 use attestlog_types::epoch::{EpochConfig, Member};
+use attestlog_types::recovery::RecoveryProof;
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
-use attestlog_types::{Envelope, Membership, NodeIndex, Role};
+use attestlog_types::{Envelope, IncarnationId, Membership, NodeIndex, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -47,6 +48,7 @@ pub(crate) enum Event {
     Resume(ProcessIndex),
     RunClient,
     RunOperators,
+    PollIncarnations,
     ResendEnvelopes,
     Submitter(SubmitterEvent),
     Processor(ProcessorEvent),
@@ -104,7 +106,10 @@ pub(crate) struct World {
     pub network: Network,
     /// By process index. They are idle without `Setup::cost_model`.
     pub processors: Vec<Processor>,
+    /// That of the test client's incarnation, or of the process whose task runs.
     pub checker: Checker,
+    /// Those of the other incarnations whose proof can be assembled.
+    pub other_checkers: Vec<Checker>,
     /// The mock signatures that the checker verified during a step of a driver, for which no node is charged.
     pub checker_signature_count: u64,
     pub coalition: Coalition,
@@ -138,6 +143,7 @@ impl World {
             processors: nodes.iter().map(|_| Processor::default()).collect(),
             network: Network::new(nodes),
             checker,
+            other_checkers: Vec::new(),
             checker_signature_count: 0,
             coalition: Coalition::default(),
             usage: UsageMeter::default(),
@@ -152,6 +158,39 @@ impl World {
 
     pub fn get_role(&self, node: NodeIndex) -> Role {
         self.first_members[usize::from(node)].role
+    }
+
+    pub fn iter_checkers(&self) -> impl Iterator<Item = &Checker> {
+        std::iter::once(&self.checker).chain(&self.other_checkers)
+    }
+
+    pub fn iter_checkers_mut(&mut self) -> impl Iterator<Item = &mut Checker> {
+        std::iter::once(&mut self.checker).chain(&mut self.other_checkers)
+    }
+
+    pub fn get_checker(&self, incarnation: IncarnationId) -> &Checker {
+        self.iter_checkers().find(|it| it.get_incarnation() == incarnation).expect("a quorum has approved it")
+    }
+
+    /// Has no effect if the incarnation of `proof` has a checker.
+    pub fn add_incarnation(&mut self, proof: &Arc<RecoveryProof>) {
+        if self.iter_checkers().all(|it| it.get_incarnation() != proof.proposal.compute_id()) {
+            self.other_checkers.push(self.get_checker(proof.proposal.parent).create_child(proof));
+        }
+    }
+
+    /// Makes `checker` that of `incarnation`. It takes over the time, the keys and the violation.
+    pub fn select_checker(&mut self, incarnation: IncarnationId) {
+        if let Some(other) = self.other_checkers.iter_mut().find(|it| it.get_incarnation() == incarnation) {
+            std::mem::swap(&mut self.checker, other);
+            self.checker.set_time(self.now_us);
+            (self.checker.violation, self.checker.keys) = (other.violation.take(), other.keys.clone());
+        }
+    }
+
+    /// Returns whether the process `index` last ran in the incarnation of `checker`.
+    pub fn is_in_checked_incarnation(&self, index: ProcessIndex) -> bool {
+        self.memberships[index].iter().all(|it| it.epochs.get_incarnation() == self.checker.get_incarnation())
     }
 
     /// Panics if the process has never started.
@@ -171,7 +210,7 @@ impl World {
         self.connect_sequencers();
     }
 
-    /// Whether each process admits the other's current key, as the mesh requires.
+    /// Whether both are in one incarnation and each admits the other's current key, as the mesh requires.
     fn can_connect(&self, first: ProcessIndex, second: ProcessIndex) -> bool {
         let (Some(first), Some(second)) = (&self.memberships[first], &self.memberships[second]) else {
             return false;
@@ -179,7 +218,9 @@ impl World {
         let admits = |host: &Membership, guest: &Membership| {
             host.roster.admits_key(guest.own.id, &guest.own.public_key)
         };
-        admits(first, second) && admits(second, first)
+        first.epochs.get_incarnation() == second.epochs.get_incarnation()
+            && admits(first, second)
+            && admits(second, first)
     }
 
     pub fn get_wall_us(&self) -> u64 {

@@ -22,6 +22,7 @@ mod hide_slow_syncs;
 mod invalid_blocks;
 mod lying_server;
 mod postdate;
+mod replay_replaced_log;
 mod score_lies;
 mod silent;
 mod stalling_server;
@@ -86,6 +87,8 @@ pub enum Behavior {
     HideSlowSyncs,
     /// Only scenarios use it.
     DelayCatchUp(DelayCatchUp),
+    /// It is honest until a recovery.
+    ReplayReplacedLog,
 }
 
 impl Behavior {
@@ -147,6 +150,7 @@ impl Behavior {
             Self::Postdate => Box::new(postdate::Postdate),
             Self::DelayCatchUp(liar) => Box::new(liar),
             Self::ExtendBoundary => Box::new(extend_boundary::ExtendBoundary),
+            Self::ReplayReplacedLog => Box::new(replay_replaced_log::ReplayReplacedLog),
             Self::Silent => Box::new(silent::Silent),
             Self::LyingServer => Box::new(lying_server::LyingServer),
             Self::StallingServer => Box::new(stalling_server::StallingServer),

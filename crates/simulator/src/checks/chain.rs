@@ -13,6 +13,7 @@ use attestlog_types::{
 
 use super::model::Model;
 
+#[derive(Clone)]
 pub(crate) struct KnownBlock {
     header: Header,
     /// `None` for the genesis.
@@ -48,6 +49,13 @@ impl ReferenceChain {
         let first = KnownBlock { header, block: None, state: Ok(Rc::new(model)).into() };
         let hash = header.compute_hash();
         Self { genesis, blocks: BTreeMap::from([(hash, first)]), final_hashes: vec![hash] }
+    }
+
+    /// Returns a copy whose final chain ends with the block `hash`.
+    pub fn fork_at(&self, hash: Hash) -> Self {
+        let mut final_hashes: Vec<_> = self.iter_ancestors(hash).map(|(hash, _)| hash).collect();
+        final_hashes.reverse();
+        Self { genesis: self.genesis.clone(), blocks: self.blocks.clone(), final_hashes }
     }
 
     pub fn insert_block(&mut self, block: &Arc<Block>) {

@@ -4,6 +4,7 @@ mod answers;
 mod block_time;
 mod chain;
 mod epochs;
+mod incarnations;
 // The ledger's tests compare the ledger with this model, which shares no code with it.
 #[path = "../../../ledger/tests/ledger/model.rs"]
 mod model;

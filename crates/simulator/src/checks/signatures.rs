@@ -115,6 +115,7 @@ impl Checker {
 
     fn check_block(&self, hash: Hash) -> Result<(), String> {
         self.chain.compute_state(hash)?;
+        self.check_start_time(hash)?;
         self.check_block_time(hash)
     }
 
@@ -152,7 +153,7 @@ impl Checker {
     pub fn assemble_certificate(&self, vote: Vote) -> Certificate {
         let committee = self.get_view_committee(vote.view);
         let sign_vote = |signer| (signer, vote.sign(committee, self.get_key(committee, signer)));
-        Certificate::new(vote, self.iter_possible_signers(vote).map(sign_vote))
+        Certificate::from_committee(committee, vote, self.iter_possible_signers(vote).map(sign_vote))
     }
 
     /// Returns the handover certificate of the highest view that an adversary could end, with the lowest base.

@@ -4,6 +4,7 @@ mod catch_up;
 mod clock;
 mod epochs;
 mod host;
+mod incarnations;
 mod intake;
 mod interception;
 mod relay;
@@ -27,6 +28,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::clock::MachineClock;
+pub(crate) use self::incarnations::{collect_replies, list_offered_chains};
 pub(crate) use self::relay::RelayTask;
 pub(crate) use self::runtime::NodeRuntime;
 use crate::adversaries::{Adversary, Context, Treatment};
@@ -70,6 +72,8 @@ pub(crate) struct Machine {
     pub adversary: Option<Box<dyn Adversary>>,
     pub reports: Vec<Report>,
     pub skipped_sequencers: BTreeMap<NodeIndex, ComplaintReason>,
+    /// The final height at the last poll for incarnations.
+    polled_height: u64,
     boot_count: u64,
     boot_us: u64,
 }
@@ -179,6 +183,7 @@ impl Process {
             adversary: behavior.map(|behavior| behavior.create_adversary(world, node)),
             reports: Vec::new(),
             skipped_sequencers: BTreeMap::new(),
+            polled_height: 0,
             boot_count: 0,
             boot_us: 0,
         };
@@ -187,6 +192,10 @@ impl Process {
 
     pub fn get_status(&self) -> Option<CoreStatus> {
         self.runtime.as_ref()?.get_status()
+    }
+
+    pub fn is_answering(&self) -> bool {
+        self.runtime.is_some() && self.paused_tasks.is_none()
     }
 
     pub fn start_node(&mut self, world: &mut World) {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use attestlog_consensus::{CoreStatus, Input};
 use attestlog_driver::{
-    Delivery, Driver, DriverEvent, FrameSummary, PeerFrame, route_disconnection, route_frame,
+    Delivery, Driver, DriverEvent, FrameSummary, IncarnationFollower, PeerFrame, route_disconnection,
+    route_frame,
 };
 use attestlog_replica::Replica;
 use attestlog_types::NodeIndex;
@@ -29,6 +30,7 @@ pub(crate) struct NodeRuntime {
     /// Exactly one of `startup` and `driver` is set.
     pub(super) startup: Option<Startup>,
     pub(super) driver: Option<Driver>,
+    pub(super) incarnation_follower: IncarnationFollower,
     pub(super) workers: Workers,
     pub(super) driver_timer: Timer,
     pub(super) intake: Option<IntakeThread>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use attestlog_catchup::{CatchUp, Resources, ServingQueue, StateLoader};
 use attestlog_consensus::Input;
-use attestlog_driver::{CatchUpEvent, Driver, DriverEvent, NodeSettings, StateProbe};
+use attestlog_driver::{CatchUpEvent, Driver, DriverEvent, IncarnationFollower, NodeSettings, StateProbe};
 use attestlog_ledger::LedgerConfig;
 use attestlog_replica::{Executor, Replica, Snapshotter, recover_ledger};
 use attestlog_storage::{SnapshotStore, open_store};
@@ -57,6 +57,8 @@ impl NodeRuntime {
             "  recovered {:?}, height {}",
             recovered.disk, recovered.final_header.height
         ));
+        let incarnation = store.reader.get_epochs().get_incarnation();
+        world.select_checker(incarnation);
         world.checker.observe_head(machine.index, &recovered.final_header);
         if recovered.disk == DiskCondition::Damaged {
             world.record_coverage("start from a damaged disk");
@@ -109,6 +111,7 @@ impl NodeRuntime {
             intake: IntakeThread::start(&replica),
             connection: (replica.role == Role::Sequencer).then(|| Connection::open(&replica)),
             replica,
+            incarnation_follower: IncarnationFollower::new(&recovered, incarnation),
             startup: Some(Startup { queued_events, probe, settings, recovered, ledger_config, snapshots }),
             driver: None,
             workers,

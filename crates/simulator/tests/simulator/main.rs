@@ -14,6 +14,7 @@ mod known_delays;
 mod outages;
 mod overload;
 mod random;
+mod recovery;
 mod restart;
 mod sequencer_faults;
 mod slow_links;
