@@ -24,12 +24,7 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
-| After a restore, a node on its earlier disk can serve replaced blocks or a dropped epoch to a new client that no other node answers within 1 s. Stop that node, and delete `epochs.bin`. | `crates/client/tests/mock_cluster/restored_log.rs` |
-| After a restore, a lying gateway can serve a new package replaced blocks. So can a lying node, if 0.2.0 recovered the log, the replaced log was dated ahead, or the package has no other node's URL. | `clients/tests/test_python_continuity.py`, `crates/client/tests/mock_cluster/restored_log.rs` |
-| A lying server can answer a package's fresh read from a replaced log that is dated up to 10 s ahead of the restored one. | `clients/tests/test_python_continuity.py` |
-| A package misses a restore if its follower's last position is pruned, or if the holder of the lost height is down. | `clients/tests/test_python_continuity.py` |
-| After a restore, `renew` from a single node that has pruned the height calls the receipt of a dropped block still valid. Use the cluster or a gateway. | `connectors/renew_from_pruned_node_keeps_lost_receipt` |
-| A disk or archive of a replaced log can be confirmed if 0.2.0 recovered and pruned the log, if the new log's time is behind it, or if every node that knew of the recovery is gone. | `crates/catchup/tests/catch_up/replaced_log.rs`, `crates/storage/tests/storage/retention/replaced_times.rs` |
+| The blocks that a recovery by release 0.3.0 or earlier replaced still verify. A disk or archive that missed that recovery, or a liar, can serve them or stop the cluster. Never start such a disk. | `crates/catchup/tests/catch_up/replaced_log.rs` |
 | A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
 | A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
@@ -41,7 +36,6 @@ Each test is marked as expected to fail.
 
 | Trigger and effect | Test |
 | --- | --- |
-| After a restore, a node that returns on its earlier disk stops the cluster if it lies, or if its lock is within 2 views and 64 blocks of the new log. Move such disks aside first. | `crates/consensus/tests/scenarios/restart.rs`, `crates/driver/src/driver/replaced_lock.rs` |
 | The log stops if needed verifiers have syncs of over 1 s, those with a third of the stake do not, and a sequencer lies, or a verifier withholds its votes. | `crates/simulator/tests/simulator/slow_links.rs` |
 | Three lying sequencers delay a payment by 6 to 9 s with a flooding client, a block interval of 200 ms or a progress timeout of 2 s, and by over 10 s with syncs of 200 ms. | `crates/simulator/tests/simulator/attacks.rs`, `crates/simulator/tests/simulator/known_delays.rs` |
 | Three liars stop the log for 5.1 s if the fourth sequencer has only just stopped equivocating. | `crates/simulator/tests/simulator/random.rs` |
@@ -50,12 +44,11 @@ Each test is marked as expected to fail.
 | Writes stall for over 5 s if the last sequencer needs a state sync, and for over 10 s if every node is killed and must replay a long log. | `stress/k54_last_sequencer_needs_state_sync`, `stress/k53_long_replay_delays_restart` |
 | A cut of only the links between verifiers holds a catch-up for up to 10 s, and a large report that is lost in a reconnection waits 8 to 30 s. | `crates/consensus/tests/scenarios/catch_up.rs`, `crates/consensus/src/core/overdue/pacing.rs` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
-| If a restore drops a change of over two thirds of the stake's keys, a running package's payments stay `pending`. | `connectors/package_pays_pending_after_restore_of_old_keys` |
+| If a recovery drops a change of over two thirds of the stake's keys, running clients' payments stay `pending`. Restart them with the new checkpoint. | `connectors/package_pays_pending_after_restore_of_old_keys` |
 | A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. Only a lookup names the awaited node. | `storage/restarted_cluster_keeps_pruned_id_pending`, `crates/cli/tests/faulty_replies/diagnoses.rs` |
 | After an accepted loss and a change of the verifiers, some earlier blocks that only observers hold cannot be proven. Retries of their ids stay `pending`, and tools call them pruned. | `operator/accepted_loss_hides_held_blocks_after_epoch` |
 | A node does not start while its archive's volume hangs. | `storage/stalled_archive_prevents_start` |
 | A node on a full disk cannot start if `retention` frees less than 16 MiB. Enlarge the disk. | `crates/storage/tests/storage/retention.rs` |
-| A lying member keeps blocks below a gap hidden while it runs. | `crates/catchup/tests/catch_up/replaced_log.rs` |
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, no epoch activates during an overload. | `crates/simulator/tests/simulator/random.rs` |
@@ -64,7 +57,6 @@ Each test is marked as expected to fail.
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
 | Heavy page reads or old retries can raise the payments' p99 by more than half. | `tests/test_read_isolation.py` |
 | The rest of a split request holds other tokens back for up to 500 ms while its first sequencer gives no credit. | `crates/client/tests/mock_cluster/split_requests.rs` |
-| If the reply to a package's check for a restore is lost, all its reads of that server wait for 6 s. | `connectors/lost_check_reply_stalls_all_reads` |
 
 ### Other faults
 
@@ -82,7 +74,6 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 
 - A node that was paused during a restore answers direct reads from its replaced blocks until it stops with `fork`: for 0.1 s in 2 of 7 runs on real processes.
   A lagging one also publishes its buffered replaced blocks just before it stops.
-- The check of a replaced lock also misses a verifier whose state cannot be loaded, or that holds a third of the stake.
 - A liar's step budget also stays if the honest verifiers that adopted none hold no third of the stake.
 - On real machines, one liar's floods and false credit exceeded 1.5 times p99. The simulator does not show that.
 - The feed's test covers a kill, but not a copy on another machine. An uploader that reopens the output for each part may hide an incomplete copy.
@@ -101,7 +92,6 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
 - A lying sequencer's `PartlyLogged` or `MissingPermission` may split an import's envelope, and so reorder its rows. `audit --archive` may skip segments above the manifest.
 - A state sync may wait for a lock of the maintenance thread, `find_replacement` reads the disk on the event loop, and `FairSemaphore` charges a pause to the token that was reading.
-- The packages assume that a restore takes 2 s. The fastest scripted one took 2.7 s.
 - A package's concurrent lookups with `min_height` open one connection each. Seen on real processes.
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
@@ -121,7 +111,6 @@ These are documented limits or costs of a fix, and have no expected failure.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
 - After 2 s without a call, a package's lookup takes 250 ms longer while another server is silent, or 0.7 s with only node URLs.
 - With half of the verifiers paused, a tool's read with `min_height` takes 1 to 2 s longer, since it waits for a verdict on old blocks.
-- Blocks below a gap that precede a recovery, or have protocol version 2, stay hidden while a member is down.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
 - A dead node needs `accept-loss` to leave a pruning cluster if the oldest verifiers never recorded its `retention`, or if that was raised recently.
@@ -137,9 +126,6 @@ All but the last two need a new message, format or ledger rule.
 | Bug | Fix |
 | --- | --- |
 | A faulty sequencer replaces a signed block | A handover that every verifier checks. Two attempts failed ([journal](bug-signed-block-without-a-reporter.md)). |
-| A disk of a replaced log is confirmed | A proof of two consecutive headers with each stated range of replaced times |
-| A replaced certificate stops a recovered cluster | A vote that skips views, or the number of recoveries in votes |
-| A package misses a restore, or believes a gateway's replaced blocks | Signed pauses that gateways relay, and a block hash in freshness statements |
 | A third of an ended epoch denies a hold | Merkle proofs of absence |
 | A liar includes an operation without its permission | A rule for votes |
 | Holds stay open for over 10 s | Refusing a hold whose deadline already has 10 s of releases |
@@ -245,9 +231,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
 - `connectors/package_confirms_replaced_payment` tolerates a wrong `committed` for 30 s.
-- These expected failures show their bug, but a realistic fix would have to rewrite them: those in `overdue/pacing.rs`, `replaced_lock.rs`, `catch_up/lookups.rs` and `test_tools_sink_parts.py`,
-  the unlinked archive in `replaced_times.rs`, and the silent verifiers in `restored_log.rs`.
-- These tests were not seen failing without their fix: the unit tests of `fork_safe_lock.rs`, of the driver's replaced locks and logs, and of the paused replay. The directory lock of `renew` has no test.
+- These expected failures show their bug, but a realistic fix would have to rewrite them: those in `overdue/pacing.rs`, `catch_up/lookups.rs` and `test_tools_sink_parts.py`.
+- These tests were not seen failing without their fix: the unit tests of `fork_safe_lock.rs` and of the paused replay. The directory lock of `renew` has no test.
 - The cases that need idle cores ran as a set at f0d8f144, on a loaded machine: 35 passed, 3 failed as expected, and `stress/window_collapses_after_disks_slow_down` had a payment of 6.9 s
   at a load average of about 200. On idle cores it then passed twice, with 0.5 s. Their controls were not run as a set.
 - `record/old_dissent_quarantines_after_epoch` once saw no report of its dissent within 10 s, probably because the verifier had only just restarted. Its setup now repeats the dissent.

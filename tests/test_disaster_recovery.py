@@ -113,4 +113,5 @@ def test_one_operator_recovers_in_one_step(tmp_path):
         assert json.loads((tmp_path / "lost.jsonl").read_text())["id"] == lost_payment["id"]
         [result] = cluster.submit_transfers(make_transfer(3, 4, 250))
         assert (result["status"], result["position"]) == ("committed", report["first_lost_position"])
-        assert cluster.run_json("audit", "--replay", "--node", "observer-0")["end_position"] == 2
+        audit = cluster.run_json("audit", "--replay", "--node", "observer-0", "--min-height", result["height"])
+        assert audit["end_position"] == 2

@@ -97,6 +97,13 @@ fn verify_batch(source: &Source, parent: &mut Header, batch: EncodedBatch) -> Re
         let block = block.map_err(|error| InvalidLog::new(height, error))?;
         check_link(source, parent, &parent_hash, block.get_header())?;
         epochs.select_committee(block.get_header()).map_err(|error| InvalidLog::new(height, error))?;
+        let start_us = epochs.get_lineage().get_min_timestamp_us(height);
+        if block.get_header().timestamp_us < start_us {
+            return Err(InvalidLog::new(
+                height,
+                format!("the block precedes its recovery's start time, {start_us} us"),
+            ));
+        }
         (*parent, parent_hash) = (*block.get_header(), block.get_hash());
         blocks.push(block);
     }

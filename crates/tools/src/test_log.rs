@@ -83,10 +83,14 @@ impl TestLog {
     }
 
     pub fn into_source(self, cluster: &TestCluster) -> Source {
-        let genesis = cluster.genesis.clone();
+        self.into_recovered_source(EpochChain::new(cluster.genesis.clone()))
+    }
+
+    pub fn into_recovered_source(self, epochs: EpochChain) -> Source {
+        let genesis = epochs.get_genesis().clone();
         Source {
             name: "test".into(),
-            epochs: EpochChain::new(genesis.clone()).into(),
+            epochs: epochs.into(),
             genesis,
             genesis_path: PathBuf::new(),
             access: Box::new(self),

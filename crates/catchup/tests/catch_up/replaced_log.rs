@@ -136,6 +136,17 @@ fn state_sync_that_contradicts_the_final_block_reports_a_fork() {
     }
 }
 
+/// Known limit: such a recovery started no incarnation, and no peer holds a hash that tells the two logs apart.
+#[test]
+#[should_panic(expected = "the replaced block is served")]
+fn disk_that_missed_a_recovery_by_an_earlier_release_serves_no_replaced_block() {
+    let mut cluster = Cluster::new(5, 100);
+    finalize_replaced_blocks(&mut cluster, 6..=8);
+    cluster.filter = lose_heights(1..=50);
+    cluster.sync_state();
+    assert!(cluster.nodes[0].store.reader.read_block(8).is_err(), "the replaced block is served");
+}
+
 #[test]
 fn fork_that_no_quorum_proves_ends_with_a_restart() {
     let mut cluster = Cluster::new(8, 0);

@@ -130,7 +130,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
         RecoverCommand::Approve { proposal, name, output, dir, report } => {
             let directory = ClusterDirectory::open(dir)?;
             let request = read_proposal(proposal, &directory)?;
-            let summary = Summary::from_request(&request, &report.replaced_log)?;
+            let summary = Summary::from_request(&directory, &request, &report.replaced_log)?;
             let Some(output) = output else { return summary.print(report.json, "To sign it, add --output") };
             let verifiers = list_local_verifiers(&directory, request.epochs.get_latest(), name)?;
             let approvals = verifiers.iter().map(|node| approve_request(&directory, &request, *node));
@@ -144,8 +144,8 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
             let directory = ClusterDirectory::open(dir)?;
             let request = read_proposal(proposal, &directory)?;
             let approvals = read_approvals(approvals, &request)?;
-            let summary =
-                Summary::from_request(&request, &report.replaced_log)?.with_approvals(&request, &approvals);
+            let summary = Summary::from_request(&directory, &request, &report.replaced_log)?
+                .with_approvals(&request, &approvals);
             ensure!(summary.has_quorum(), "{}", summary.describe_approvals());
             let names = store_recovery(&directory, &request.complete_chain(approvals)?, |_| true)?;
             summary.print_completion(report.json, &names)

@@ -57,6 +57,12 @@ impl Session {
             let report = results.remove(name).with_context(|| format!("cannot read the log of {name}"))??;
             results.insert(name.to_owned(), Ok(report));
         }
+        // A faulty verifier could otherwise prevent every recovery, with a claim that it votes or with its own proposal.
+        for name in excluded_names.iter().filter(|name| !directory.get_node_key_path(name).exists()) {
+            if let Some(Ok(report)) = results.get_mut(name) {
+                (report.can_vote, report.disk_nonce, report.approval) = (false, None, None);
+            }
+        }
         let excluded_names =
             excluded_names.iter().filter(|name| Some(name.as_str()) != own_name).cloned().collect();
         let survey = Survey::new(&known, results, excluded_names);
@@ -120,7 +126,7 @@ impl Session {
     /// Looks for lost entries in `replaced_logs`, and in the logs and archives of the excluded nodes.
     pub fn summarize(&self, kept: &KeptLog, replaced_logs: &[PathBuf]) -> Result<Summary> {
         let request = kept.create_request(Vec::new(), read_time_us(&self.directory)?);
-        let mut summary = Summary::from_request(&request, replaced_logs)?;
+        let mut summary = Summary::from_request(&self.directory, &request, replaced_logs)?;
         for name in self.survey.get_excluded_names() {
             let archive =
                 self.directory.parse_node_config(name).ok().and_then(|config| config.archive_directory);

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use attestlog_api::json::LogEntry;
+use attestlog_config::ClusterDirectory;
 use attestlog_recovery::{KeptLog, RecoveryRequest, Survey};
 use attestlog_types::entry::EntryFields;
 use attestlog_types::recovery::RecoveryApproval;
@@ -14,6 +15,7 @@ use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{Genesis, Header, IncarnationId};
 use serde_json::json;
 
+use super::local_nodes::read_time_us;
 use super::lost_entries::{iter_lost_entries, open_replaced_log};
 use crate::output::{print_json, print_line};
 
@@ -25,7 +27,8 @@ pub struct Summary {
     genesis: Arc<Genesis>,
     last_header: Header,
     epoch: u64,
-    start_us: u64,
+    /// No replaced block is later than this, or than `replaced_head`.
+    end_us: u64,
     /// `None` until a proposal exists.
     incarnation: Option<IncarnationId>,
     holder: Option<String>,
@@ -47,12 +50,16 @@ fn format_time(time_us: u64) -> String {
 }
 
 impl Summary {
-    pub fn from_request(request: &RecoveryRequest, replaced_logs: &[PathBuf]) -> Result<Self> {
+    pub fn from_request(
+        directory: &ClusterDirectory,
+        request: &RecoveryRequest,
+        replaced_logs: &[PathBuf],
+    ) -> Result<Self> {
         let mut summary = Self {
             genesis: request.epochs.get_genesis().clone(),
             last_header: *request.get_last_header(),
             epoch: request.proposal.get_epoch(),
-            start_us: request.proposal.start_us,
+            end_us: request.proposal.start_us.max(read_time_us(directory)?),
             incarnation: (!request.proposal.disk_nonces.is_empty()).then(|| request.proposal.compute_id()),
             holder: None,
             excluded_names: None,
@@ -77,7 +84,11 @@ impl Summary {
     }
 
     pub fn with_request(self, request: &RecoveryRequest) -> Self {
-        Self { incarnation: Some(request.proposal.compute_id()), start_us: request.proposal.start_us, ..self }
+        Self {
+            incarnation: Some(request.proposal.compute_id()),
+            end_us: self.end_us.max(request.proposal.start_us),
+            ..self
+        }
     }
 
     pub fn with_approvals(self, request: &RecoveryRequest, approvals: &[RecoveryApproval]) -> Self {
@@ -128,7 +139,7 @@ impl Summary {
         let replaced_us = self.replaced_head.as_ref().map_or(0, |(head, _)| head.timestamp_us);
         let windows_ms =
             u64::from(self.genesis.id_window_before_ms) + u64::from(self.genesis.id_window_after_ms);
-        self.start_us.max(replaced_us).saturating_add((windows_ms + 1) * 1000)
+        self.end_us.max(replaced_us).saturating_add((windows_ms + 1) * 1000)
     }
 
     pub fn describe_approvals(&self) -> String {

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use attestlog_storage::{Completeness, CrashMode, Fault, FileSystem, Store, copy_log};
+use attestlog_storage::{Completeness, CrashMode, Fault, FileSystem, OpenMode, Store, copy_log};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::record::Record;
@@ -160,4 +160,34 @@ fn unlinked_archive_is_claimed_exactly_if_its_blocks_survive() {
             "{problems}"
         );
     }
+}
+
+/// Writes `segments/NAME` as release 0.3.0 did.
+fn write_released_file(disk: &Disk, name: &str, magic: &[u8; 8], footer: &impl borsh::BorshSerialize) {
+    let mut bytes = borsh::to_vec(footer).unwrap();
+    bytes.extend(borsh::to_vec(&(bytes.len() as u32, magic, 1u32, get_genesis().get_cluster_id())).unwrap());
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    let file = disk
+        .file_system
+        .open_file(&Path::new(DATA_DIRECTORY).join("segments").join(name), OpenMode::CreateDirect);
+    let (file, length) = (file.unwrap(), bytes.len());
+    bytes.resize(length.next_multiple_of(4096), 0);
+    file.write_at(&bytes, 0).and_then(|()| file.set_length(length as u64)).unwrap();
+}
+
+#[test]
+fn blocks_that_release_0_3_0_has_not_confirmed_open_only_if_it_knew_of_no_recovery() {
+    let (disk, blocks) = (Disk::new_sealed(20), vec![(8u64, get_header(8).compute_hash(), true)]);
+    write_released_file(&disk, "unconfirmed", b"ATLGUNCO", &(blocks, None::<u64>));
+    assert_eq!(disk.open_store().unwrap().reader.read_block(8).unwrap(), get_block(8));
+    write_released_file(&disk, "replaced-times", b"ATLGREPL", &vec![5u64..=9]);
+    let error = disk.open_store().err().unwrap();
+    assert!(error.to_string().contains("may have replaced the blocks up to height 8"), "{error}");
+}
+
+#[test]
+fn fork_that_release_0_3_0_has_proven_remains() {
+    let disk = Disk::new_sealed(20);
+    write_released_file(&disk, "unconfirmed", b"ATLGUNCO", &(Vec::<u64>::new(), Some(8u64)));
+    assert_eq!(disk.open_store().unwrap().reader.get_fork_height(), Some(8));
 }

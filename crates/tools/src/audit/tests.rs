@@ -1,3 +1,5 @@
+use attestlog_types::epoch::EpochChain;
+use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{BlockBody, BlockContents, Certificate, Phase, ResultCode, Vote};
 
@@ -132,4 +134,28 @@ fn every_root_exposes_a_single_false_state_root() {
     let cluster = create_cluster();
     let log = forge_log(&cluster, |height, parts| parts.state_root.0[0] ^= u8::from(height == 8));
     assert_eq!(find_failed_height(&cluster, &log, EVERY_ROOT), Some(8));
+}
+
+#[test]
+fn block_before_the_start_time_of_its_incarnation_is_found() {
+    let (cluster, base_height) = (create_cluster(), 5);
+    for (offset_us, expected) in [(0, None), (1, Some(base_height + 1))] {
+        let (mut log, keys) = (TestLog::generate(&cluster, BLOCK_COUNT), TestKeys::new(&cluster));
+        let (mut epochs, start_us) =
+            (EpochChain::new(cluster.genesis.clone()), log.get_header(base_height + 1).timestamp_us);
+        epochs
+            .append_link(keys.prove_recovery(
+                &epochs,
+                log.get_header(base_height),
+                Vec::new(),
+                start_us + offset_us,
+            ))
+            .unwrap();
+        for height in base_height + 1..=BLOCK_COUNT {
+            log.certificates[height as usize - 1] =
+                keys.certify_header(epochs.get_latest(), &log.get_header(height));
+        }
+        let source = log.into_recovered_source(epochs);
+        assert_eq!(find_failed_height_of_source(&source, REPLAY), expected);
+    }
 }
