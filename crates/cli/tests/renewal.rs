@@ -98,10 +98,7 @@ async fn receipts_of_both_formats_are_renewed_after_every_key_is_replaced() {
     let cluster = RunningCluster::initialize(&names, options);
     let workspace = &cluster.0;
     let receipts = write_log(&workspace.open_directory("cluster"), &shape).unwrap();
-    // The verifiers have no record of their votes in the generated certificates.
-    for name in &names[..verifier_count] {
-        workspace.expect_success(&format!("recover {name} --dir cluster --last-view 1 --accept-risk"));
-    }
+    workspace.expect_success("recover --dir cluster --accept-risk");
     workspace.expect_success("cluster up --dir cluster");
     workspace.expect_success(&format!("cluster rekey --dir cluster {}", names.join(" ")));
 

@@ -49,6 +49,8 @@ pub fn write_log(directory: &ClusterDirectory, shape: &LogShape) -> Result<Vec<R
     let first_path = directory.get_data_directory(&genesis.nodes[0].name)?;
     let seal_interval = Duration::from_micros(shape.block_count * BLOCK_INTERVAL_US / 20);
     let config = StorageConfig { seal_interval, ..StorageConfig::default() };
+    // No disk records the votes in the generated certificates, so none may look intact.
+    fs::remove_dir_all(&first_path)?;
     let mut store = open_store(Arc::new(RealFileSystem), &first_path, genesis.clone(), config)?;
     let mut receipts = Vec::new();
     for height in 1..=shape.block_count {
