@@ -49,6 +49,7 @@ Each test is marked as expected to fail.
 | After an accepted loss and a change of the verifiers, some earlier blocks that only observers hold cannot be proven. Retries of their ids stay `pending`, and tools call them pruned. | `operator/accepted_loss_hides_held_blocks_after_epoch` |
 | A node does not start while its archive's volume hangs. | `storage/stalled_archive_prevents_start` |
 | A node on a full disk cannot start if `retention` frees less than 16 MiB. Enlarge the disk. | `crates/storage/tests/storage/retention.rs` |
+| During a recovery, a running node that lacks the proof can still take replaced blocks from an excluded node or a liar, and then needs an empty disk. If every sequencer does, the log waits for that. | `crates/simulator/tests/simulator/recovery.rs` |
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, no epoch activates during an overload. | `crates/simulator/tests/simulator/random.rs` |

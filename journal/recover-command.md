@@ -54,4 +54,5 @@ remaining known issue.
 | A disk that missed a recovery by an earlier release | See above. |
 | Clients stay `pending` after a recovery that drops most keys. | Such a proof cannot be told from one that leaked keys have forged. Only an operator's checkpoint decides. |
 | A node with a replaced log and a full disk archives that log. | It needs the space to start, and may delete no block without its archive, so it archives before it can hear of anything. |
+| A running node takes replaced blocks before it gets the proof. | Until then they are valid, and it cannot tell them from lost blocks that have turned up. |
 | A paused node answers a direct read from replaced blocks for a moment. | It cannot know that time has passed for the others. Its answer is a true proof of the ended incarnation, which a client that knows the recovery refuses. |

@@ -170,9 +170,11 @@ fn write_released_file(disk: &Disk, name: &str, magic: &[u8; 8], footer: &impl b
     let file = disk
         .file_system
         .open_file(&Path::new(DATA_DIRECTORY).join("segments").join(name), OpenMode::CreateDirect);
-    let (file, length) = (file.unwrap(), bytes.len());
-    bytes.resize(length.next_multiple_of(4096), 0);
-    file.write_at(&bytes, 0).and_then(|()| file.set_length(length as u64)).unwrap();
+    #[repr(align(4096))]
+    struct Page([u8; 4096]);
+    let (file, mut page) = (file.unwrap(), Page([0; 4096]));
+    page.0[..bytes.len()].copy_from_slice(&bytes);
+    file.write_at(&page.0, 0).and_then(|()| file.set_length(bytes.len() as u64)).unwrap();
 }
 
 #[test]
