@@ -172,13 +172,13 @@ impl Intake {
         self.update_availability();
     }
 
-    /// A leader whose stream has filled is `Slow` until its term ends, so that standbys of its site take its clients.
+    /// A leader whose stream has filled is `Busy` until its term ends, so that standbys of its site take its clients.
     fn update_availability(&mut self) {
         let is_loaded = self.own_stream.get_weight() >= self.limits.get_busy_stream_weight();
         self.is_busy_leader = self.own_stream.is_leading && (self.is_busy_leader || is_loaded);
-        let is_slow = self.is_busy_leader && self.availability == Availability::Normal;
+        let is_busy = self.is_busy_leader && self.availability == Availability::Normal;
         for client in
-            self.credits.set_availability(if is_slow { Availability::Slow } else { self.availability })
+            self.credits.set_availability(if is_busy { Availability::Busy } else { self.availability })
         {
             self.list_answers(client);
         }

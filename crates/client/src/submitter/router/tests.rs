@@ -204,12 +204,15 @@ fn distant_sequencer_is_used_once_waiting_has_cost_as_much_as_the_detour() {
 }
 
 #[test]
-fn slow_sequencer_loses_new_envelopes_to_its_site_until_it_recovers() {
-    for (other_round_trip_ms, expected_index) in [(2, 1), (32, 0)] {
+fn busy_sequencer_loses_new_envelopes_to_its_site_and_a_slow_one_to_other_sites_too() {
+    use Availability::{Busy, Slow};
+    for (availability, other_round_trip_ms, expected_index) in
+        [(Busy, 2, 1), (Busy, 32, 0), (Slow, 32, 1), (Slow, 72, 0)]
+    {
         let mut client = Client::connect(10);
         client.router.get_link(0).record_round_trip(2 * MS);
         (1..4).for_each(|index| client.router.get_link(index).record_round_trip(other_round_trip_ms * MS));
-        client.router.handle_availability(0, Availability::Slow, client.now);
+        client.router.handle_availability(0, availability, client.now);
         assert_eq!(client.send_envelopes(1), [expected_index]);
         client.router.handle_availability(0, Availability::Normal, client.now);
         assert_eq!(client.send_envelopes(1), [0]);
@@ -221,7 +224,7 @@ fn slow_sequencer_gets_copies_and_the_envelopes_that_wait_for_credit() {
     let mut client = Client::connect(2);
     client.router.handle_availability(0, Availability::Slow, client.now);
     assert_eq!(client.send_envelopes(100), [1, 1, 2, 2, 3, 3]);
-    assert_eq!([client.send_envelope(14 * MS), client.send_envelope(15 * MS)], [None, Some(0)]);
+    assert_eq!([client.send_envelope(49 * MS), client.send_envelope(50 * MS)], [None, Some(0)]);
     assert_eq!(client.advance_time(330 * MS), [(0, 0)]);
 }
 

@@ -120,8 +120,8 @@ fn idle_client_is_told_each_change_of_availability_and_a_slow_sequencer_still_se
 }
 
 #[test]
-fn leader_with_a_full_stream_is_slow_until_its_term_ends() {
-    use attestlog_types::wire::Availability::{Normal, Slow};
+fn leader_with_a_full_stream_is_busy_until_its_term_ends() {
+    use attestlog_types::wire::Availability::{Busy, Normal};
     let mut cluster = Cluster::new();
     cluster.set_leader(1);
     let mut clients = [1, 2].map(|node| {
@@ -135,8 +135,8 @@ fn leader_with_a_full_stream_is_slow_until_its_term_ends() {
     while !cluster.commit_block(LIMITS.block_operations).is_empty() {
         cluster.advance_time(1_000);
     }
-    assert_eq!(clients.each_ref().map(|it| it.list_availabilities()), [vec![Normal, Slow], vec![Normal]]);
+    assert_eq!(clients.each_ref().map(|it| it.list_availabilities()), [vec![Normal, Busy], vec![Normal]]);
     cluster.set_leader(2);
     cluster.run_step();
-    assert_eq!(clients[0].list_availabilities(), [Normal, Slow, Normal]);
+    assert_eq!(clients[0].list_availabilities(), [Normal, Busy, Normal]);
 }
