@@ -18,6 +18,9 @@ At first it did so only in a view without activity, and in seed 73000214 a liar'
 **Cost.** A new message, which is sent only while syncs exceed 500 ms, with their wait for an earlier one. A faulty leader then holds its view for six syncs.
 The limit was 83 ms at first. With syncs of 220 ms and three late sequencers, an independent test then measured payments of 6.7 s, against 3.9 s on 0.2.0.
 
+**A gap below that limit** showed later, when another change shifted the simulator's random stream. After two failed views a view lasts 750 ms, and two syncs of 400 ms do not fit,
+although neither exceeds 500 ms unless it has waited for another. A verifier now also states a slow disk if a sync alone takes over a third of a second. Disks of 220 ms are not affected.
+
 **Limit.** If fast verifiers hold a third of the stake and are no quorum, a live sequencer that lies, or runs 0.2.0, still lets them end every view after 2 s.
 So does a verifier that answers pings and withholds its votes. Each has a test in `slow_links.rs` that is expected to fail.
 

@@ -371,7 +371,7 @@ impl Core {
             self.start_state_sync(StateSyncReason::Behind, min_height);
         }
         self.heartbeats.request_missed_certificates(&mut self.context, &self.protocol);
-        let sync_duration_us = self.verifier.get_stated_sync_duration_us(self.context.clock.get_now_us());
+        let sync_duration_us = self.verifier.get_stated_sync_duration_us(&self.context);
         self.slow_syncs.send_statement(&mut self.context, sync_duration_us);
         self.resend_when_stalled();
         self.collect_garbage();

@@ -40,7 +40,10 @@ pub(super) struct VerifierState {
     requested_report_view: Option<u64>,
     /// The sequence and the start of one sync that is running.
     timed_sync: Option<(u64, u64)>,
+    sync_end_us: u64,
     last_sync_duration_us: u64,
+    /// The same without the wait for an earlier sync.
+    last_disk_duration_us: u64,
     /// Halves with each shorter sync.
     longest_sync_duration_us: u64,
     /// This verifier times out of the earlier views at once.
@@ -59,7 +62,9 @@ impl VerifierState {
             has_abstained: false,
             requested_report_view: None,
             timed_sync: None,
+            sync_end_us: 0,
             last_sync_duration_us: 0,
+            last_disk_duration_us: 0,
             longest_sync_duration_us: 0,
             first_usable_view: 0,
         }
@@ -84,10 +89,12 @@ impl VerifierState {
     }
 
     pub fn record_sync(&mut self, sequence: u64, now_us: u64) {
+        let previous_end_us = std::mem::replace(&mut self.sync_end_us, now_us);
         if let Some((_, start_us)) =
             self.timed_sync.take_if(|(timed_sequence, _)| *timed_sequence <= sequence)
         {
             self.last_sync_duration_us = now_us - start_us;
+            self.last_disk_duration_us = now_us - start_us.max(previous_end_us);
             self.longest_sync_duration_us = self.last_sync_duration_us.max(self.longest_sync_duration_us / 2);
         }
     }
@@ -231,13 +238,17 @@ impl VerifierState {
     }
 
     /// Includes the running sync, or a verifier whose disk hangs would count towards a quorum with fast disks.
-    pub fn get_stated_sync_duration_us(&self, now_us: u64) -> u64 {
-        self.longest_sync_duration_us.max(self.timed_sync.map_or(0, |(_, start_us)| now_us - start_us))
+    /// After two failed views a view lasts 1.5 progress timeouts. A disk whose two syncs do not fit into that, with time
+    /// for the network, counts as slow even if no sync has waited for another.
+    pub fn get_stated_sync_duration_us(&self, context: &Context) -> u64 {
+        let running_us = self.timed_sync.map_or(0, |(_, start_us)| context.clock.get_now_us() - start_us);
+        let weighted_us = (self.last_disk_duration_us * 3 / 2).min(context.config.progress_timeout_us + 1);
+        self.longest_sync_duration_us.max(running_us).max(weighted_us)
     }
 
     /// A faulty leader gives this verifier nothing to sync, and would get a long view after the disk has recovered.
     fn measure_slow_disk(&mut self, context: &Context) {
-        if self.timed_sync.is_none() && is_sync_slow(context, self.longest_sync_duration_us) {
+        if self.timed_sync.is_none() && is_sync_slow(context, self.get_stated_sync_duration_us(context)) {
             self.writer.force_next_write();
         }
     }

@@ -299,3 +299,14 @@ fn relays_in_each_site_save_a_hop_between_sites() {
     let [by_site_us, by_committee_us] = [1 << 20, 1 << 16].map(measure_large_payment_us);
     assert!(by_site_us + 10 * MILLISECOND <= by_committee_us, "{by_site_us} and {by_committee_us}");
 }
+
+#[test]
+fn payments_commit_while_two_syncs_of_a_needed_verifier_outlast_the_shortest_view() {
+    let is_stalled = |seed: &u64| {
+        let mut simulation = crate::start_cluster(Setup::new(*seed, &[30, 25, 25, 20], 4));
+        [2, 5].into_iter().for_each(|node| simulation.crash_node(node, CrashMode::DropUnsynced));
+        simulation.delay_syncs(3, 400 * MILLISECOND);
+        (0..5).any(|_| simulation.wait_for_new_receipt(12 * 400 * MILLISECOND).is_err())
+    };
+    assert_eq!(Vec::from_iter((0..24).filter(is_stalled)), [0; 0]);
+}
