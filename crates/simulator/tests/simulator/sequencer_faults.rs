@@ -60,9 +60,15 @@ fn throttled_sequencer_keeps_the_p99_and_is_skipped_if_it_hides_its_stalls() {
     let healthy = run_fault(create_rotating_setup(1), SequencerFault::None);
     let fault = SequencerFault::Link(Uplink { bytes_per_second: Some(100_000), ..Uplink::default() });
     require_bounds(create_rotating_setup(1), fault, &healthy);
-    let mut setup = create_rotating_setup(1);
-    setup.core.faults.hides_stalls = true;
-    assert_eq!(require_bounds(setup, fault, &healthy), Some(ComplaintReason::Slow));
+    // The throttle also delays heartbeats, and a fault of the link is named before a penalty.
+    let reasons = [0, 1, 2].map(|seed| {
+        let mut setup = Setup { seed, ..create_rotating_setup(1) };
+        setup.core.faults.hides_stalls = true;
+        require_bounds(setup, fault, &healthy)
+    });
+    let is_skipped =
+        |reason: &Option<_>| matches!(reason, Some(ComplaintReason::Slow | ComplaintReason::Lossy));
+    assert!(reasons.iter().all(is_skipped) && reasons.contains(&Some(ComplaintReason::Slow)), "{reasons:?}");
 }
 
 #[test]
