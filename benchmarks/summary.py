@@ -81,6 +81,7 @@ def describe_details(record: Record) -> Iterable[str]:
     if not (report := record.get("report")):
         return
     yield "p99 of each second: " + " ".join(f"{it['p99_ms']:.0f}" for it in report["series"] if it["offered_count"])
+    yield "thousands of receipts in each second: " + " ".join(str(it["final_count"] // 1000) for it in report["series"])
     yield f"transfers in an envelope: {report['transfers_per_envelope']}"
     if stages := report.get("stages"):
         yield from describe_stages("typical payment", stages["median"])

@@ -71,7 +71,10 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
         Vec::from_iter((0..client_count).map(|client| schedule.transfers.get_key_index(client)));
 
     let runtime = create_runtime(options)?;
-    let target = runtime.block_on(Target::connect(directory, options, &key_indexes))?;
+    // A flood of lookups must reach the payments only through the nodes, and not through this process's task queues.
+    let lookup_runtime = (options.lookups_per_payment > 0.0).then(|| create_runtime(options)).transpose()?;
+    let lookup_handle = lookup_runtime.as_ref().unwrap_or(&runtime).handle().clone();
+    let target = runtime.block_on(Target::connect(directory, options, &key_indexes, lookup_handle))?;
     let reader = target.get_reader().filter(|_| !options.no_stages);
     let stage_collector = reader.map(|reader| StageCollector::connect(reader, warmup_us)).transpose()?;
     let history = options.history.as_deref().map(create_file).transpose()?;
@@ -79,7 +82,7 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
     let histogram_file = options.histogram.as_deref().map(create_file).transpose()?;
 
     let (start_time, start_unix_us) = wait_for_start(options.start_at)?;
-    let recorder = Arc::new(Recorder::new(start_time, options.lookups_per_payment > 0.0));
+    let recorder = Arc::new(Recorder::new(start_time, lookup_runtime.is_some()));
     let times = Measurement { start_unix_us, warmup_us, schedule_end_us, ..Measurement::default() };
     let mut collector = Collector::new(times, options.series, options.large_clients, history);
     let deadline_us = schedule_end_us.max(schedule.last_read_us) + options.drain_timeout.as_micros() as u64;
@@ -93,7 +96,7 @@ fn measure_load(directory: &ClusterDirectory, options: &LoadOptions) -> Result<B
 
     let mut counts = target.get_counts();
     // This records everything that is still outstanding as pending.
-    drop((target, runtime));
+    drop((target, runtime, lookup_runtime));
     if let Some(message) = recorder.get_fatal_error() {
         bail!("{message}");
     }

@@ -53,8 +53,8 @@ impl Route {
 /// pending, when the runtime is dropped.
 pub(crate) struct Target {
     route: Route,
-    runtime: Handle,
-    /// By `ReadKind`.
+    /// By `ReadKind`, like `read_slots`.
+    runtimes: [Handle; 2],
     read_slots: [Arc<Semaphore>; 2],
     read_slot_count: usize,
 }
@@ -79,6 +79,7 @@ impl Target {
         directory: &ClusterDirectory,
         options: &LoadOptions,
         key_indexes: &[usize],
+        lookup_runtime: Handle,
     ) -> Result<Self> {
         let (route, read_slot_count) = if options.gateway {
             (
@@ -93,7 +94,7 @@ impl Target {
         };
         Ok(Self {
             route,
-            runtime: Handle::current(),
+            runtimes: [Handle::current(), lookup_runtime],
             read_slots: std::array::from_fn(|_| Semaphore::new(read_slot_count).into()),
             read_slot_count,
         })
@@ -147,7 +148,7 @@ impl Target {
         let mut guard =
             ReadGuard { recorder: recorder.clone(), kind, scheduled_us: read.at_us, is_answered: false };
         let Ok(slot) = self.read_slots[kind as usize].clone().try_acquire_owned() else { return };
-        self.runtime.spawn(async move {
+        self.runtimes[kind as usize].spawn(async move {
             guard.is_answered = request.await.map_err(log_first_read_failure).is_ok();
             drop((guard, slot));
         });

@@ -21,6 +21,7 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(60);
 
 pub(super) struct DirectTarget {
     pub reader: Reader,
+    lookup_reader: Reader,
     submitters: Vec<Submitter>,
 }
 
@@ -60,7 +61,7 @@ impl DirectTarget {
                 bail!("no sequencer accepted transfers within {CONNECT_TIMEOUT:?}{cause}");
             }
         }
-        Ok(Self { reader, submitters })
+        Ok(Self { lookup_reader: reader.create_isolated_reader(), reader, submitters })
     }
 
     pub fn send_batch(&self, client: usize, Batch { operations, tickets }: Batch, recorder: &Arc<Recorder>) {
@@ -83,7 +84,7 @@ impl DirectTarget {
     }
 
     pub async fn is_transfer_found(&self, id: TransferId) -> Result<bool> {
-        Ok(matches!(self.reader.lookup_id(id).await?, LookupResult::Found(_)))
+        Ok(matches!(self.lookup_reader.lookup_id(id).await?, LookupResult::Found(_)))
     }
 
     pub fn get_counts(&self) -> Counts {
