@@ -26,13 +26,14 @@ def apply_fault(load: Load, start_time: float, server: Server, nodes: list[Node]
     if load.fault not in SIGNAL_FAULTS:
         return False
     action, _, target = load.fault.partition(":")
-    sleep_until(start_time + FAULT_START_SECONDS - 0.02)
+    warmup_end_time = start_time + load.warmup_seconds
+    sleep_until(warmup_end_time + FAULT_START_SECONDS - 0.02)
     leader = server.read_status().get("sequencer") if server.name.startswith("sequencer") else None
     if server.name not in list_targets(target, leader, nodes):
         return False
-    sleep_until(start_time + FAULT_START_SECONDS)
+    sleep_until(warmup_end_time + FAULT_START_SECONDS)
     server.process.send_signal(signal.SIGKILL if action == "kill" else signal.SIGSTOP)
-    sleep_until(start_time + FAULT_END_SECONDS)
+    sleep_until(warmup_end_time + FAULT_END_SECONDS)
     if action == "kill":
         server.process.wait()
         server.start_process()

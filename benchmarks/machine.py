@@ -16,7 +16,7 @@ from .agreement import check_agreement, replay_log
 from .barrier import Barrier
 from .blocks import describe_blocks
 from .faults import apply_fault, sleep_until
-from .plan import WARMUP_SECONDS, Load, Node
+from .plan import Load, Node
 from .samples import MAX_PROFILE_SECONDS, describe_samples, record_samples
 from .servers import Server, Variant, format_hosts_file
 from .usage import compute_rates, read_machine_counters, read_peak_mebibytes, read_process_counters
@@ -132,7 +132,7 @@ class Run:
 
     def record_profile(self) -> int:
         """Samples the last seconds of the load, and returns their count."""
-        seconds = min(MAX_PROFILE_SECONDS, self.load.seconds - WARMUP_SECONDS)
+        seconds = min(MAX_PROFILE_SECONDS, self.load.seconds - self.load.warmup_seconds)
         if self.machine.perf:
             sleep_until(self.start_time + self.load.seconds - seconds - PERF_START_SECONDS)
             record_samples(self.machine.perf, self.directory / "perf.data", seconds)
@@ -141,7 +141,7 @@ class Run:
     def measure_usage(self, servers: list[Server]) -> tuple[dict[str, float], dict[str, Record]]:
         """Returns the machine's rates and each server's, from the end of the warm-up to the end of the load."""
         # A status request is work for the node, so it precedes the measured interval.
-        sleep_until(self.start_time + WARMUP_SECONDS - 0.2)
+        sleep_until(self.start_time + self.load.warmup_seconds - 0.2)
         first_views = [server.read_status().get("view") for server in servers]
         process_ids = [server.process.pid for server in servers]
         first_machine, first_processes = read_machine_counters(), list(map(read_process_counters, process_ids))
@@ -166,7 +166,8 @@ class Run:
         load, path = self.load, self.directory / f"histogram-{load_index}.json"
         options: list[object] = ["--dir", self.directory, "--histogram", path, "--series", "--json"]
         options += ["--start-at", self.start_time, *load.list_host_options(load_index, len(self.machine.load_hosts))]
-        options += [f"--duration={load.seconds}s", f"--warmup={WARMUP_SECONDS}s", f"--drain-timeout={DRAIN_SECONDS}s"]
+        options += [f"--duration={load.seconds}s", f"--warmup={load.warmup_seconds}s"]
+        options.append(f"--drain-timeout={DRAIN_SECONDS}s")
         command = [str(self.variant.binary), "bench", *map(str, options)]
         log_path, report_path = (self.output_directory / f"bench-{load_index}.{suffix}" for suffix in ("log", "json"))
         with log_path.open("w") as log, report_path.open("w") as output:
@@ -188,10 +189,10 @@ class Run:
 
     def measure_bench(self, process: subprocess.Popen[bytes]) -> Record:
         """The interval ends before the load does, since the pacing threads exit with it."""
-        seconds = self.load.seconds - WARMUP_SECONDS - BENCH_EXIT_MARGIN_SECONDS
-        sleep_until(self.start_time + WARMUP_SECONDS)
+        seconds = self.load.seconds - self.load.warmup_seconds - BENCH_EXIT_MARGIN_SECONDS
+        sleep_until(self.start_time + self.load.warmup_seconds)
         first_counters = read_process_counters(process.pid)
-        sleep_until(self.start_time + WARMUP_SECONDS + seconds)
+        sleep_until(self.start_time + self.load.warmup_seconds + seconds)
         rates = compute_rates(first_counters, read_process_counters(process.pid), seconds)
         return {"process": rates, "peak_mebibytes": read_peak_mebibytes(process.pid)}
 

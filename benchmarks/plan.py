@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from itertools import cycle
 
 WARMUP_SECONDS = 2
-FAULT_START_SECONDS, FAULT_END_SECONDS = 4, 8
+# From the end of the warm-up.
+FAULT_START_SECONDS, FAULT_END_SECONDS = 2, 6
 SIGNAL_FAULTS = [f"{action}:{target}" for action in ("kill", "pause") for target in ("leader", "third", "most")]
 FAULTS = ["none", "stall", *SIGNAL_FAULTS]
 SEQUENCER_COUNT = 4
@@ -24,6 +25,9 @@ class Load:
     client_count: int
     fault: str
     bench_options: list[str]
+    warmup_seconds: int
+    large_client_count: int
+    large_share: float
 
     @property
     def uses_gateway(self) -> bool:
@@ -31,19 +35,12 @@ class Load:
 
     def list_host_options(self, host_index: int, host_count: int) -> list[str]:
         """Returns one load host's part as options of bench. The large clients are assigned to the hosts in rotation."""
-        parser = argparse.ArgumentParser(self.label, add_help=False, allow_abbrev=False)
-        parser.add_argument("--large-clients", type=int)
-        parser.add_argument("--large-share", type=float, default=DEFAULT_LARGE_SHARE)
-        total, options = parser.parse_known_args(self.bench_options)
-        share = 1 / host_count
-        if total.large_clients:
-            large_count = len(range(host_index, total.large_clients, host_count))
-            large_share = total.large_share * large_count / total.large_clients
-            share = large_share + (1 - total.large_share) / host_count
-            options += [
-                f"--large-clients={large_count}",
-                f"--large-share={large_share / share if large_share else 0:.6g}",
-            ]
+        share, options = 1 / host_count, list(self.bench_options)
+        if self.large_client_count:
+            large_count = len(range(host_index, self.large_client_count, host_count))
+            large_share = self.large_share * large_count / self.large_client_count
+            share = large_share + (1 - self.large_share) / host_count
+            options += [f"--large-clients={large_count}", f"--large-share={large_share and large_share / share:.6g}"]
         if not self.uses_gateway:
             client_count = self.client_count // host_count
             options += [f"--clients={client_count}", f"--first-submitter={host_index * client_count}"]
@@ -51,14 +48,19 @@ class Load:
 
 
 def parse_load(line: str) -> Load:
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False, exit_on_error=False)
+    parser.add_argument("--warmup-seconds", type=int, default=WARMUP_SECONDS)
+    parser.add_argument("--large-clients", dest="large_client_count", type=int, default=0)
+    parser.add_argument("--large-share", type=float, default=DEFAULT_LARGE_SHARE)
     try:
-        label, seconds, rate, client_count, fault, *bench_options = line.split()
-        load = Load(label, int(seconds), int(rate), int(client_count), fault, bench_options)
-    except ValueError:
+        label, seconds, rate, client_count, fault, *options = line.split()
+        runner_options, bench_options = parser.parse_known_args(options)
+        load = Load(label, int(seconds), int(rate), int(client_count), fault, bench_options, **vars(runner_options))
+    except (ValueError, argparse.ArgumentError):
         raise ValueError(f"expected LABEL SECONDS RATE CLIENTS FAULT [OPTION]..., found {line!r}") from None
     if fault not in FAULTS:
         raise ValueError(f"the fault of {label} is {fault!r}; expected one of {', '.join(FAULTS)}")
-    min_seconds = FAULT_END_SECONDS if fault in SIGNAL_FAULTS else WARMUP_SECONDS
+    min_seconds = load.warmup_seconds + (FAULT_END_SECONDS if fault in SIGNAL_FAULTS else 0)
     if load.seconds <= min_seconds:
         raise ValueError(f"{label} lasts {seconds} s; with the fault {fault} it must exceed {min_seconds} s")
     return load

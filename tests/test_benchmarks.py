@@ -51,7 +51,12 @@ def test_every_plan_parses():
 
 @pytest.mark.parametrize(
     ("line", "message"),
-    [("main 30 25000", "expected LABEL"), ("main 30 1 1 crash", "'crash'"), ("main 8 1 1 kill:leader", "exceed 8 s")],
+    [
+        ("main 30 25000", "expected LABEL"),
+        ("main 30 1 1 crash", "'crash'"),
+        ("main 8 1 1 kill:leader", "exceed 8 s"),
+        ("main 9 1 1 none --warmup-seconds 9", "exceed 9 s"),
+    ],
 )
 def test_invalid_load_is_refused(line, message):
     with pytest.raises(ValueError, match=message):
