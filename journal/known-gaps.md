@@ -222,11 +222,11 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The units' permissions are applied as directory modes, not through systemd.
 - [restored-checks.md](restored-checks.md) has the checks that remain intermittent or show less than they claim: unresolved transfers after a divergence, and old retries on a long log.
 - `test-races-*.md` list the races that were removed from the tests, and the bounds that a long stall of the machine still breaks. The tightest are `guards/unknown_signer_outlasts_deadline` (0.5 s of margin),
-  `freeze_without_quorum_outlasts_deadline` and `recover_skips_views_slowly` (1 s), and the handover test with 31 verifiers (a fetch in 200 ms). `crates/cli/tests/renewal.rs` failed once on starved cores, for an inferred cause.
+  `freeze_without_quorum_outlasts_deadline` and `recovered_quorum_resumes_slowly` (1 s), and the handover test with 31 verifiers (a fetch in 200 ms). `crates/cli/tests/renewal.rs` failed once on starved cores, for an inferred cause.
 - CI requires the throttling of empty frames with 2 peers, and with 11 only on idle cores. The status page's tests hide a sequencer that is skipped as slow.
 - `storage/full_disk_prevents_start_with_retention` fills a disk of 122 MiB instead of 90, so that enough can be pruned. The package's lock for absences has no test with `fork`.
 - `test_intake.py` allows copies of half of the envelopes in CI. With idle cores it allows the hedges' 4%, as the simulator does.
-- The simulator lacks the client's `Reader`, and the checks of peers after a recovery.
+- The simulator lacks the client's `Reader`.
 - No test has a liar that starts inside an honest sequencer's long term, or liars beside yielding on real processes.
 - Looser than in 0.3.0: the failover test waits longer for a resumed sequencer, hidden locks are tested only without the mesh, and the rate after a pause in overload is the sum of 8 seeds.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
