@@ -9,6 +9,7 @@ mod running_cluster;
 use std::sync::{Arc, LazyLock};
 
 use attestlog_consensus::Core;
+use attestlog_recovery::RecoveryRequest;
 use attestlog_storage::{RealFileSystem, StorageConfig, open_store, read_stored_epochs};
 use attestlog_types::record::Record;
 use attestlog_types::testing::build_unexecuted_block;
@@ -224,4 +225,27 @@ fn wrong_files_and_changed_disks_are_refused() {
     workspace.expect_error(&format!("{SUBMIT} forged.json"), "has no valid signature");
     workspace.expect_success(&format!("{SUBMIT} approval.json"));
     workspace.expect_error(&format!("{APPROVE} --output approval.json"), "has completed this recovery");
+}
+
+#[test]
+fn start_time_that_would_stall_the_log_is_refused() {
+    let workspace = create_cluster(3, Phase::Commit);
+    workspace.expect_success(PROPOSE);
+    let file: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(workspace.get_path("proposal.json")).unwrap()).unwrap();
+    let (bytes, genesis) = (
+        const_hex::decode(file["request"].as_str().unwrap()),
+        workspace.open_directory("cluster").load_genesis(),
+    );
+    let mut request = RecoveryRequest::decode(&bytes.unwrap(), genesis.unwrap()).unwrap();
+    request.proposal.start_us += 3_600_000_000;
+    for (incarnation, expected) in [
+        (file["incarnation"].clone(), "its content has the id"),
+        (serde_json::json!(request.proposal.compute_id()), "would resume only in"),
+    ] {
+        let file =
+            serde_json::json!({"incarnation": incarnation, "request": const_hex::encode(request.encode())});
+        workspace.write_private_file("proposal.json", &file.to_string());
+        workspace.expect_error(&format!("{APPROVE} --output approval.json"), expected);
+    }
 }

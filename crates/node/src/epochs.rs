@@ -23,15 +23,11 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Any former member can supply the proofs that lead to the current ones.
-pub fn list_known_addresses(
-    directory: &ClusterDirectory,
-    epochs: &EpochChain,
-    excluded_names: &[String],
-) -> BTreeSet<String> {
+pub fn list_known_addresses(directory: &ClusterDirectory, epochs: &EpochChain) -> BTreeSet<String> {
     let listed = directory.load_addresses().into_iter().flat_map(|addresses| addresses.nodes);
     let members = epochs.get_latest().iter_members();
     let members = members.filter_map(|(_, member)| Some((member.name.clone(), member.addresses.clone()?)));
-    listed.chain(members).filter(|(name, _)| !excluded_names.contains(name)).map(|(_, it)| it.peer).collect()
+    listed.chain(members).map(|(_, it)| it.peer).collect()
 }
 
 /// Returns the unverified links of the node at `address` from `from_epoch` on, or `None` without a reply.

@@ -122,7 +122,7 @@ impl IncarnationSearch {
         &self,
         membership: &Arc<Membership>,
     ) -> Vec<impl Future<Output = Result<Option<u64>>> + use<'_>> {
-        let addresses = list_known_addresses(&self.directory, &membership.epochs, &[]).into_iter();
+        let addresses = list_known_addresses(&self.directory, &membership.epochs).into_iter();
         let addresses = addresses.choose_multiple(&mut rand::rng(), MAX_POLLED_ADDRESSES).into_iter();
         addresses.map(|address| self.examine_peer(address, membership.clone())).collect()
     }
@@ -189,7 +189,7 @@ impl IncarnationSearch {
 
     async fn run_round(&self, round: &mut IncarnationRound, membership: &Membership) -> IncarnationVerdict {
         let (cluster_id, challenge) = (membership.committee.get_cluster_id(), round.get_challenge());
-        let addresses = list_known_addresses(&self.directory, round.get_candidate(), &[]).into_iter();
+        let addresses = list_known_addresses(&self.directory, round.get_candidate()).into_iter();
         let mut replies: FuturesUnordered<_> = addresses
             .map(|address| send_challenge(address, cluster_id, &membership.key, challenge))
             .collect();

@@ -243,7 +243,7 @@ fn fetch_all_proofs(directory: &ClusterDirectory, name: &str, epochs: &mut Epoch
         .or_else(|_| directory.load_node_key(name))?;
     let runtime = Builder::new_current_thread().enable_all().build()?;
     loop {
-        let addresses = list_known_addresses(directory, epochs, &[]);
+        let addresses = list_known_addresses(directory, epochs);
         let keys = list_request_keys(directory, epochs, name, &key);
         let mut replies = runtime.block_on(fetch_links(addresses, epochs, &keys));
         replies.dedup();
