@@ -8,7 +8,7 @@ use attestlog_consensus::{EnvelopeState, OverdueEnvelope, OverdueSearch};
 use attestlog_types::Hash;
 use attestlog_types::wire::Refusal;
 
-use super::limits::{MAX_LAG_US, PRIORITY_DELAY_US, PRIORITY_SHARE_COUNT};
+use super::limits::{MAX_LAG_US, NEW_VIEW_GRACE_US, PRIORITY_DELAY_US, PRIORITY_SHARE_COUNT};
 use super::{HashedEnvelope, Intake, RecentBlock, SharedStreams};
 use crate::Executor;
 use crate::admission::{check_ids, find_unpermitted_groups};
@@ -74,7 +74,10 @@ impl Intake {
             omitted.filter(|_| has_new_block && !self.has_share_of_full_tip(search.sequencer_count));
         // A short wait proves little while a small window holds the rest back.
         let lag_us = wait_us.max(self.own_stream.deficit_us);
-        if omitted.is_none() && lag_us < search.starvation_us.min(MAX_LAG_US + search.block_interval_us) {
+        // Under load a handover itself causes a lag, and a report of that would cause the next handover.
+        let is_view_new = search.now_us < search.view_start_us + NEW_VIEW_GRACE_US;
+        let max_lag_us = MAX_LAG_US + search.block_interval_us + u64::from(is_view_new) * NEW_VIEW_GRACE_US;
+        if omitted.is_none() && lag_us < search.starvation_us.min(max_lag_us) {
             return None;
         }
         let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();
