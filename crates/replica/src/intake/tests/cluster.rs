@@ -100,7 +100,7 @@ pub struct Cluster {
     /// In the order of `SEQUENCERS`.
     executors: Vec<Executor>,
     leader: NodeIndex,
-    now_us: u64,
+    pub now_us: u64,
     operation_count: u128,
     pub final_blocks: Vec<Arc<Block>>,
 }
@@ -195,18 +195,24 @@ impl Cluster {
 
     /// Has each executor review its open envelopes.
     pub fn review_envelopes(&mut self) {
-        for executor in &mut self.executors {
-            executor.find_overdue_envelope(OverdueSearch {
-                starvation_us: 1_000_000,
-                now_us: self.now_us,
-                timestamps_us: 0..=u64::MAX,
-                timeout_us: 0,
-                block_interval_us: 0,
-                view_start_us: 0,
-                sequencer_count: SEQUENCERS.len(),
-                quarantined_envelopes: Vec::new(),
-            });
-        }
+        self.count_overdue_streams(0);
+    }
+
+    pub fn count_overdue_streams(&mut self, view_start_us: u64) -> usize {
+        let search = OverdueSearch {
+            starvation_us: 1_000_000,
+            now_us: self.now_us,
+            timestamps_us: 0..=u64::MAX,
+            timeout_us: 0,
+            block_interval_us: 0,
+            view_start_us,
+            sequencer_count: SEQUENCERS.len(),
+            quarantined_envelopes: Vec::new(),
+        };
+        self.executors
+            .iter_mut()
+            .filter_map(|executor| executor.find_overdue_envelope(search.clone()))
+            .count()
     }
 
     pub fn review_new_envelopes(&mut self) {

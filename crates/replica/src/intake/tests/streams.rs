@@ -145,3 +145,15 @@ fn forgery_with_the_ids_of_a_valid_envelope_delays_that_by_at_most_one_block() {
     let operations = [(); 2].map(|()| cluster.commit_block(1000)).concat();
     assert!(operations == envelope.get_operations(), "{} operations are final", operations.len());
 }
+
+#[test]
+fn lag_is_reported_later_in_a_new_view() {
+    for (lag_ms, view_age_ms, expected_count) in [(390, 300, 0), (410, 300, 1), (690, 290, 0), (710, 290, 1)]
+    {
+        let mut cluster = Cluster::new();
+        cluster.connect_client(2, 0).submit_envelope(&cluster.sign_transfers(1), 0).unwrap();
+        cluster.advance_time(lag_ms * 1000);
+        let view_start_us = cluster.now_us - view_age_ms * 1000;
+        assert_eq!(cluster.count_overdue_streams(view_start_us), expected_count, "a lag of {lag_ms} ms");
+    }
+}
