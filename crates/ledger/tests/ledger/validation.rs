@@ -2,7 +2,9 @@
 
 use attestlog_ledger::{ExecutionError, ExecutionPath, ReadError, verify_block_signatures};
 use attestlog_types::testing::build_unexecuted_block;
-use attestlog_types::{AccountKind, Block, Currency, Envelope, Hash, Operation, ResultCode, VerifyError};
+use attestlog_types::{
+    AccountKind, Block, Currency, Envelope, Hash, Header, Operation, ResultCode, VerifyError,
+};
 
 use crate::fixture::{
     Fixture, KEYS, OPERATOR, PATHS, SUBMITTER, copy_ledger, create_pool, read_all_accounts,
@@ -120,4 +122,17 @@ fn signature_check_names_the_first_invalid_envelope() {
             );
         }
     }
+}
+
+#[test]
+fn failed_replay_restores_accounts_that_it_wrote_in_alternation() {
+    // The slots of the two accounts share an entry of the table of recent writes, so each is logged several times.
+    let mut fixture = Fixture::new(8193);
+    let transfers = [5, 7, 9].map(|amount| fixture.create_transfer(1, 8193, amount));
+    let (block, mut ledger) = (fixture.build_block(&transfers), copy_ledger(&fixture.ledger, 0));
+    let Header { timestamp_us, delta_hash, state_root, .. } = *block.get_header();
+    let (body, results) = (block.get_body().clone(), vec![ResultCode::InsufficientFunds; 3]);
+    let wrong_block = Block::assemble(&ledger.get_tip(), timestamp_us, body, results, delta_hash, state_root);
+    assert!(ledger.replay_block(&wrong_block).unwrap_err().is_divergence());
+    assert_eq!(read_all_accounts(&ledger, 0), read_all_accounts(&fixture.ledger, 0));
 }
