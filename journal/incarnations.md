@@ -97,19 +97,15 @@ The tests in CI, with all counterexamples, take 17 s on one busy core, and the o
 
 ## Limits that the model shows
 
-- **The old disk of a restored verifier counts as faulty stake** if it runs again, as today. Beside a Byzantine quarter of the stake it forks the log.
+- **The old disk of a restored verifier counts as faulty stake** if it runs again. Beside a Byzantine quarter of the stake it forks the log.
 - **A restore below a change of keys trusts the retired keys again.** If they have leaked, their holder can forge the next recovery. A proposal that names the new incarnation's keys may end this. That is not checked.
 - A process that has seen the later keys cannot follow such a recovery. It needs a checkpoint from its operator.
 - A verifier that has signed an abandoned proposal votes again only in a later incarnation, or after it is emptied.
 - A tool without a connection cannot order two proofs. It must report both, or take a checkpoint.
 
-## Remaining work, in order
+[recover-command.md](recover-command.md#known-issues-that-no-design-ends) argues each known issue that remains, and [one-client-verifier.md](one-client-verifier.md) has the clients' side.
 
-1. **One verifier without I/O** for the Rust client, the gateway, the packages and the tools. It changes no format, and each later rule is then written once. It should hold the epochs and the verified head, and own the freshness round.
-2. **Types, in protocol version 4:** the proposal, the proof, and the id in the signing digest and the header. Pin their encodings. Recoveries by 0.2.0 and 0.3.0 stay in incarnation 0, and `tests/test_stored_recovery.py` holds their logs.
-3. **The verifier's rules in `SigningRules`**, with the nonce, the signed proposal and the incarnations that it has left as safety records. Then let this model drive that code, as `signing_rules` does.
-4. **The simulator** runs recoveries: the scenarios above, and replayed envelopes around the start time.
-5. **`recover` as propose, approve and submit**, like an epoch, with the list of lost payments and one runbook page. The handshake and catch-up carry the id.
-6. **Clients** follow by `FreshQuorum`. Cursors, checkpoints and renewals name the incarnation.
-7. **Delete the guesses**, `--last-view` and the skipping of views, and make each expected failure pass. Before the deletion, the upgrade must audit each disk of a log that an earlier release recovered.
-8. Archive objects carry the id.
+**Considered: a restored node takes no block before its restart handshake.** The simulator found that a running node without the proof can take replaced blocks from an old disk, and must then be emptied. That rule would only narrow
+the case, since a liar can feed a node whose handshake is complete. It would also keep a verifier that has not approved yet from taking, and so saving, such blocks.
+
+**Not done:** the objects of the planned archive must carry the id.

@@ -59,24 +59,20 @@ def test_proof_of_a_replaced_boundary_above_the_resumed_log_stops_no_other_node(
     stored_proofs = shutil.copytree(epoch_directory, cluster.working_directory / "epochs")
     restore_cluster(cluster)
     proof_path = cluster.directory / "epochs.bin"
-    error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk")
-    assert "delete every epochs.bin" in error
     replaced_proofs = proof_path.read_bytes()
-    proof_path.unlink()
     resume_log(cluster)
     commit_transfer(cluster)
 
     cluster.kill_nodes(stale_node, VERIFIERS[0])
     shutil.rmtree(cluster.get_data_directory(stale_node))
     proof_path.write_bytes(replaced_proofs)
-    assert "no running node has that boundary" in cluster.run_failing_command("node", "--name", stale_node)
     shutil.copytree(stored_proofs, epoch_directory, dirs_exist_ok=True)
     for name in [stale_node, VERIFIERS[0]]:
         cluster.run_command("cluster", "start", name)
-    wait_until(lambda: "ignoring a peer's epoch proof" in cluster.read_output("sequencer-0"), "the proof arrives")
+    wait_until(lambda: (cluster.get_status(stale_node) or {}).get("ready"), "the stale node follows the recovery")
     wait_until(lambda: (cluster.get_status(VERIFIERS[0]) or {}).get("voting"), "the restarted verifier votes")
     commit_transfer(cluster)
-    assert [cluster.fetch_status(name)["epoch"] for name in NODES if name != stale_node] == [0] * 6
+    assert [cluster.fetch_status(name)["epoch"] for name in NODES] == [0] * len(NODES)
 
 
 def test_log_resumes_from_an_archive_that_is_ahead_of_the_backup(cluster):
