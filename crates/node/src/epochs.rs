@@ -3,8 +3,8 @@
 pub mod loading;
 
 use std::collections::BTreeSet;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::ffi::{CString, OsString};
+use std::os::unix::ffi::OsStringExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,11 +168,20 @@ async fn watch_own_id(shared: &Shared, directory: &ClusterDirectory) {
 }
 
 /// Executes this program again, which is as safe as a crash. Returns only if that fails.
+///
+/// `Command::exec` first resets the handling of SIGPIPE, so another thread's write to a closed socket would end the process.
+#[expect(unsafe_code, reason = "the standard library has no plain execv")]
 pub fn restart_process() -> std::io::Error {
-    match std::env::current_exe() {
-        Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
-        Err(error) => error,
-    }
+    let path = match std::env::current_exe() {
+        Ok(path) => path.into_os_string(),
+        Err(error) => return error,
+    };
+    let convert = |argument: OsString| CString::new(argument.into_vec()).expect("the kernel passes no NUL");
+    let arguments: Vec<_> = [path].into_iter().chain(std::env::args_os().skip(1)).map(convert).collect();
+    let pointers: Vec<_> = arguments.iter().map(|it| it.as_ptr()).chain([std::ptr::null()]).collect();
+    // SAFETY: `pointers` ends with a null pointer, and the others point to the strings of `arguments`.
+    unsafe { libc::execv(pointers[0], pointers.as_ptr()) };
+    std::io::Error::last_os_error()
 }
 
 /// A proposal that follows a cancelled one can give a joining node another id. Every part of the process holds the id,
