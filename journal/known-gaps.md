@@ -73,7 +73,7 @@ Each test is marked as expected to fail.
 
 The later sections have more, on the 5 s bound, time, the intake and stored proofs. Each is read from the code unless it says otherwise.
 
-- A node that was paused during a restore answers direct reads from its replaced blocks until it stops with `fork`: for 0.1 s in 2 of 7 runs on real processes.
+- A node that was paused or cut off during a recovery answers direct reads from its replaced blocks until it reaches the recovered cluster and stops with `fork`.
   A lagging one also publishes its buffered replaced blocks just before it stops.
 - A liar's step budget also stays if the honest verifiers that adopted none hold no third of the stake.
 - On real machines, one liar's floods and false credit exceeded 1.5 times p99. The simulator does not show that.

@@ -55,4 +55,4 @@ remaining known issue.
 | Clients stay `pending` after a recovery that drops most keys. | Such a proof cannot be told from one that leaked keys have forged. Only an operator's checkpoint decides. |
 | A node with a replaced log and a full disk archives that log. | It needs the space to start, and may delete no block without its archive, so it archives before it can hear of anything. |
 | A running node takes replaced blocks before it gets the proof. | Until then they are valid, and it cannot tell them from lost blocks that have turned up. |
-| A paused node answers a direct read from replaced blocks for a moment. | It cannot know that time has passed for the others. Its answer is a true proof of the ended incarnation, which a client that knows the recovery refuses. |
+| A node that was paused or cut off answers a direct read from replaced blocks. | It cannot tell a recovery from a stalled log, and only a fresh read asks the others. Its answer is a true proof of the ended incarnation, which a client that knows the recovery refuses. |
