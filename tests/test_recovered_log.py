@@ -107,7 +107,9 @@ def test_only_surviving_keys_holds_receipts_and_cursors_count(cluster, tmp_path)
     cluster.run_command("feed", "--once", "--output=lost.jsonl")
     receipts = [look_up_receipt(cluster, result["id"]) for result in (kept_payment, lost_payment)]
     restore_nodes(cluster, cluster.node_names, "backup")
-    assert resume_log(cluster)["first_lost_position"] == lost_payment["position"]
+    report = resume_log(cluster)
+    assert report["first_lost_position"] == lost_payment["position"]
+    assert cluster.run_json("epoch", "status")["checkpoint"].endswith(f":{report['incarnation']}")
     wait_until(lambda: "log_changed" in str(cluster.get_status(GATEWAY).get("problems")), "the gateway reports it")
     restart_gateway(cluster)
 
