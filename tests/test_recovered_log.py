@@ -60,8 +60,16 @@ def read_feed_ids(path):
     return [json.loads(line)["id"] for line in lines if line.endswith("\n")]
 
 
+def wait_for_nodes(cluster):
+    """Returns a height that every node serves, at or above every confirmed entry."""
+    height = cluster.fetch_json("/v1/accounts/1?fresh=true")["height"]
+    for name in cluster.node_names:
+        cluster.read_block(height + 1, name)
+    return height
+
+
 def audit_disks(cluster, expected_entry_count):
-    cluster.run_command("compare")
+    cluster.run_command("compare", "--height", wait_for_nodes(cluster))
     cluster.run_command("cluster", "down")
     for name in cluster.node_names:
         report = cluster.run_json("audit", "--replay", "--min-height=0", "--node", name)
@@ -211,7 +219,7 @@ def test_second_recovery_uses_another_backup_of_the_first_log(cluster, backup_in
         restart_gateway(cluster)
         expected_ids = [*ids[: index + 1], commit_payment(cluster)["id"]]
         assert [json.loads(line)["id"] for line in cluster.run_command("feed", "--once").splitlines()] == expected_ids
-        wait_until(lambda: all(cluster.get_status(it).get("ready") for it in cluster.node_names), "all are ready", 30)
+        wait_for_nodes(cluster)
     audit_disks(cluster, len(expected_ids))
 
 
