@@ -63,9 +63,9 @@ async fn member_is_not_rejected_while_another_is_pending() {
     let cluster = MockCluster::start();
     let payment = link(create_transfer(100));
     cluster.commit_operations(vec![payment, create_transfer(1)]);
-    cluster.set_query_handler(cluster.keys.committee.get_nodes(), |_, _, _| None);
     let config = SubmitterConfig { timeout: Duration::from_millis(500), ..SubmitterConfig::default() };
     let submitter = cluster.start_submitter_with(config).await;
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), |_, _, _| None);
     let outcomes = submitter.submit(vec![payment, create_transfer(1)]).await.unwrap();
     assert_eq!(describe_outcomes(&outcomes), ["pending", "pending"]);
 }
