@@ -25,7 +25,6 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | The blocks that a recovery by release 0.3.0 or earlier replaced still verify. A disk or archive that missed that recovery, or a liar, can serve them or stop the cluster. Never start such a disk. | `crates/catchup/tests/catch_up/replaced_log.rs` |
-| A read with `min_height` that reaches no node of a later epoch believes a third of an ended epoch's keys about holds, signers, missing accounts and histories. | `crates/client/tests/mock_cluster/epochs.rs` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
 | A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
 | A liar can spend the clock step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |
@@ -110,8 +109,8 @@ These are documented limits or costs of a fix, and have no expected failure.
 
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
-- After 2 s without a call, a package's lookup takes 250 ms longer while another server is silent, or 0.7 s with only node URLs.
-- With half of the verifiers paused, a tool's read with `min_height` takes 1 to 2 s longer, since it waits for a verdict on old blocks.
+- A new client with `min_height`, no checkpoint and no quorum within 1 s gets what its node holds, which may be a replaced block.
+- After a rollback of every disk without `recover`, a package notices only while the log is shorter than its head.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
 - A dead node needs `accept-loss` to leave a pruning cluster if the oldest verifiers never recorded its `retention`, or if that was raised recently.
@@ -190,6 +189,11 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
   A stalled origin limits its backlog only by its speed of execution.
 - On real processes, harness seed 8205 (an overload with blocks of 16) left transfers pending at the drain timeout, as on `ef3ff86`. In seed 8304 (an overload with syncs of 60 ms) the rate fell
   from 2,000/s to between 350 and 1,300/s after a pause. The cause is unknown.
+- A stall of over 500 ms copies everything in flight to the three other sequencers. No budget for those copies was found that keeps the 5 s bound.
+- A submitter in its own process costs a sequencer as many packets as in 0.3.0. The client port's threads have the priority of consensus and execution.
+- Across sites, leaving a yielding origin costs 16 ms of p99 if its pauses are under 30 ms (simulated).
+- A node builds a signer's table at its first signature, so starting under the load of 3,000 signers costs it 0.3 to 0.7 core-seconds at once.
+- While holds expire in every block, the leader's stages do not overlap, because expiry ids use the parent's hash. Certificates are still verified on the consensus thread.
 - A hedge that the budget skips is not tried again, and only the first envelope of a submission is hedged.
 - `standby_that_a_liar_keeps_behind_still_leads` exceeded 5 s once, on an intermediate build with hedging. Seeds 0 to 59 passed at e504dac9. The cause is unknown.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
@@ -229,6 +233,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The simulator lacks the client's `Reader`.
 - No test has a liar that starts inside an honest sequencer's long term, or liars beside yielding on real processes.
 - Looser than in 0.3.0: the failover test waits longer for a resumed sequencer, hidden locks are tested only without the mesh, and the rate after a pause in overload is the sum of 8 seeds.
+- Also looser: the rate of nodes seven times slower is the mean of 8 seeds, a throttled sequencer may be skipped as `lossy`, and the key filter may take 13 bytes a key instead of 10.
+- The simulator runs the executor's stages in series. Seeded tests on real threads cover their overlap. No target without AVX2 was compiled.
+- `recover --without` ignores a liar's claim that it can vote, and nodes refuse their report to retired keys. Neither has a test.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
 - `connectors/package_confirms_replaced_payment` tolerates a wrong `committed` for 30 s.
