@@ -37,7 +37,8 @@ def start_cluster_with_standby_origin(cluster):
 
 def test_clients_send_one_copy_and_spread_out_and_two_generators_share_a_cluster(faulty_cluster):
     cluster = faulty_cluster.start_cluster(stakes=STAKES)
-    arguments = ["bench", "--rate=300", "--duration=3s", "--threads=1", *SMALL_ENVELOPES]
+    # Clients that share their connections choose one sequencer together.
+    arguments = ["bench", "--rate=300", "--duration=3s", "--threads=1", "--isolated-clients", *SMALL_ENVELOPES]
     assert cluster.run_json(*arguments, "--clients=8")["unresolved_count"] == 0
     # Of the 900 envelopes, only late ones are copied to the other sequencers. A busy machine makes some late,
     # so for CI the simulator's `load_below_the_capacity_is_carried` requires that there are none.
