@@ -224,6 +224,7 @@ fn checkpoint_excludes_other_incarnations() {
     let fixture = Fixture::new();
     let recovered = fixture.recover_chain(&fixture.initial, 2, 2);
     let checkpoint: Checkpoint = recovered.get_checkpoint().to_string().parse().unwrap();
+    assert_eq!(recovered.find_checkpoint(0), Ok(checkpoint));
     let mut reader = fixture.initial.clone();
     reader.require_checkpoint(checkpoint).unwrap();
     let unknown = Err(VerifyError::UnknownIncarnation(recovered.get_incarnation()));

@@ -40,9 +40,7 @@ pub async fn print_status(session: &EpochSession, as_json: bool) -> Result<()> {
         }
         None => None,
     };
-    let epochs = session.reader.get_epochs();
-    let checkpoint =
-        Checkpoint { incarnation: epochs.get_incarnation(), ..epochs.find_checkpoint(config.epoch)? };
+    let checkpoint = session.reader.get_epochs().find_checkpoint(config.epoch)?;
     if as_json {
         return print_json(&EpochReport { config, checkpoint, scheduled });
     }

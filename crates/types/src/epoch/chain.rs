@@ -129,8 +129,7 @@ impl EpochChain {
 
     /// Returns the checkpoint of the latest epoch and the current incarnation.
     pub fn get_checkpoint(&self) -> Checkpoint {
-        let checkpoint = Checkpoint::from_committee(&self.committees[self.first_current_epoch as usize]);
-        Checkpoint { incarnation: self.get_incarnation(), ..checkpoint }
+        Checkpoint::from_committee(&self.committees[self.first_current_epoch as usize])
     }
 
     /// Returns the block that gave the verifiers of `epoch` their keys and stakes. A later boundary would exclude no

@@ -18,7 +18,10 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     pub fn from_committee(committee: &Committee) -> Self {
-        Self::from_base_header(committee.get_base_header())
+        Self {
+            incarnation: committee.get_incarnation(),
+            ..Self::from_base_header(committee.get_base_header())
+        }
     }
 
     pub(super) fn from_base_header(header: &Header) -> Self {
