@@ -225,7 +225,8 @@ mod tests {
             detection: FailureDetection::SLOW,
         };
         let address = listener.get_local_address().to_string();
-        let (mut stream, _): (_, Scopes) = dialer.dial(&address, None::<&str>).await.unwrap();
+        let (mut stream, _): (_, (Scopes, IncarnationId)) =
+            dialer.dial(&address, None::<&str>).await.unwrap();
         stream.write_all(&[&(MAX_REQUEST_BYTES as u32).to_le_bytes()[..], &[0]].concat()).await.unwrap();
         stream.flush().await.unwrap();
         let mut reader = listener.accept().await.unwrap().reader;
