@@ -78,7 +78,7 @@ impl Simulation {
         match event {
             Event::Process { index, boot, task } => {
                 if boot.is_none() || boot == world.network.get_boot(index) {
-                    world.select_checker(world.get_membership(index).epochs.get_incarnation());
+                    world.select_process_checker(index);
                     let previous_count = mock_signature::get_verification_count();
                     processes[index].run_task(world, task);
                     let count = mock_signature::get_verification_count() - previous_count;
@@ -93,7 +93,7 @@ impl Simulation {
                 }
             }
             Event::Resume(index) => {
-                world.select_checker(world.get_membership(index).epochs.get_incarnation());
+                world.select_process_checker(index);
                 for task in processes[index].paused_tasks.take().unwrap_or_default() {
                     processes[index].run_task(world, task);
                 }

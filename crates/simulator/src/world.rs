@@ -188,6 +188,13 @@ impl World {
         }
     }
 
+    /// A process that has never started has no incarnation, and runs no task.
+    pub fn select_process_checker(&mut self, index: ProcessIndex) {
+        if let Some(incarnation) = self.memberships[index].as_ref().map(|it| it.epochs.get_incarnation()) {
+            self.select_checker(incarnation);
+        }
+    }
+
     /// Returns whether the process `index` last ran in the incarnation of `checker`.
     pub fn is_in_checked_incarnation(&self, index: ProcessIndex) -> bool {
         self.memberships[index].iter().all(|it| it.epochs.get_incarnation() == self.checker.get_incarnation())

@@ -87,10 +87,9 @@ fn verifier_that_lying_leaders_leave_out_votes() {
     require_passes(0..200, RunOptions { scenario_seed: Some(15029758), ..RunOptions::default() });
 }
 
-/// Known issue: the load is almost three times what blocks of 4 operations carry. Each activation has a weight of 25, and
-/// its id expires after 600 ms in the queues. One becomes final 0.7 s after the load stops.
+/// The load is almost three times what blocks of 4 operations carry. Each activation has a weight of 25, and its id
+/// expires after 600 ms in the queues.
 #[test]
-#[should_panic(expected = "for the change of the epoch")]
 fn epoch_changes_beside_a_flood_with_a_short_id_window() {
     let options = RunOptions { changes_epochs: true, scenario_seed: Some(51002173), ..RunOptions::default() };
     require_passes(0..200, options);
