@@ -5,8 +5,9 @@ use std::sync::Arc;
 use attestlog_ledger::ExecutionError;
 use attestlog_types::{Block, BlockBody, Envelope, Hash};
 
+use crate::admission::may_lack_issuer_permission;
 use crate::executor::Progress;
-use crate::selection::select_envelopes;
+use crate::selection::{select_envelopes, take_candidates};
 use crate::{Executor, HashedEnvelope, Replica};
 
 pub(crate) struct BlockRequest {
@@ -33,25 +34,22 @@ impl Executor {
             (&self.replica, request.timestamp_us, self.last_build.take());
         // Unlike an execution, a build cannot be repeated if it is discarded. So it overtakes only other builds, whose
         // failure is its own.
-        let ledger = match request.parent_hash {
-            Some(parent_hash) => {
-                wait_until_idle();
-                replica.read_ledger_at(parent_hash)?
-            }
-            None => {
-                let parent = previous_build?;
-                let read_ledger = || {
-                    replica.read_ledger_if(|it| {
-                        it.is_last_prepared(&parent) && it.can_prepare_body(timestamp_us)
-                    })
-                };
-                read_ledger().or_else(|| {
-                    wait_until_idle();
-                    read_ledger()
-                })?
-            }
+        let read_at_previous_build = || {
+            let parent = previous_build.as_ref().filter(|_| request.parent_hash.is_none())?;
+            replica.read_ledger_if(|it| it.is_last_prepared(parent) && it.can_prepare_body(timestamp_us))
         };
-        let included = select_envelopes(replica, &ledger, request, self.thread_pool.as_deref());
+        let read_when_idle = || {
+            wait_until_idle();
+            request.parent_hash.map_or_else(read_at_previous_build, |hash| replica.read_ledger_at(hash))
+        };
+        let mut ledger = read_at_previous_build().or_else(read_when_idle)?;
+        let (candidates, signers) = (take_candidates(replica, &ledger, request), ledger.get_signers());
+        if candidates.iter().any(|(_, hashed)| may_lack_issuer_permission(&signers, &hashed.envelope)) {
+            // A build that fails takes the ledger's lock for writing.
+            drop(ledger);
+            ledger = read_when_idle()?;
+        }
+        let included = select_envelopes(replica, &ledger, request, candidates, self.thread_pool.as_deref());
         let body = ledger.create_body(included.iter().map(|hashed| &hashed.envelope), timestamp_us);
         let prepared = body
             .and_then(|body| Ok((ledger.prepare_body(&body, timestamp_us, self.context.get_path())?, body)));

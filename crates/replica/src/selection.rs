@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use attestlog_ledger::Ledger;
+use attestlog_types::NodeIndex;
 use attestlog_types::wire::Refusal;
 use foldhash::HashSet;
 use rayon::ThreadPool;
@@ -15,13 +16,11 @@ use crate::duplicate_filter::find_superseded_envelopes;
 use crate::intake::{BlockSpace, verify_envelopes};
 use crate::{HashedEnvelope, Replica};
 
-/// Returns the envelopes for a child of the ledger's tip, with verified signatures.
-pub(crate) fn select_envelopes(
-    replica: &Replica,
-    ledger: &Ledger,
-    request: &BlockRequest,
-    pool: Option<&ThreadPool>,
-) -> Vec<Arc<HashedEnvelope>> {
+/// An envelope that has space in the block, and its origin.
+type Candidate = (NodeIndex, Arc<HashedEnvelope>);
+
+/// Takes envelopes with new ids for a child of the last prepared block.
+pub(crate) fn take_candidates(replica: &Replica, ledger: &Ledger, request: &BlockRequest) -> Vec<Candidate> {
     let timestamp_us = request.timestamp_us;
     let mut space = BlockSpace::new(request.max_operations.min(ledger.count_free_entries(timestamp_us)));
     // In an overload the oldest envelopes can all be expired or copies, and every block would be empty if they took its space.
@@ -33,7 +32,17 @@ pub(crate) fn select_envelopes(
     let required = required.filter(|hashed| is_new(hashed) && space.try_reserve(&hashed.envelope));
     let mut candidates: Vec<_> = required.map(|hashed| (replica.node, hashed)).collect();
     candidates.extend(replica.streams.take_envelopes(request.parent_hash, timestamp_us, space, is_new));
+    candidates
+}
 
+/// Returns the `candidates` that the block may hold, with verified signatures.
+pub(crate) fn select_envelopes(
+    replica: &Replica,
+    ledger: &Ledger,
+    request: &BlockRequest,
+    mut candidates: Vec<Candidate>,
+    pool: Option<&ThreadPool>,
+) -> Vec<Arc<HashedEnvelope>> {
     // The signature comes last, so that an envelope that is omitted for another reason costs none.
     let signers = ledger.get_signers();
     candidates.retain(|(_, hashed)| {
@@ -48,7 +57,7 @@ pub(crate) fn select_envelopes(
             replica.streams.record_forgery(origins[index]);
         }
     }
-    let list_new_ids = |operations| iter_new_ids(ledger, timestamp_us, operations);
+    let list_new_ids = |operations| iter_new_ids(ledger, request.timestamp_us, operations);
     for index in find_superseded_envelopes(&included, list_new_ids).into_iter().rev() {
         included.remove(index);
     }

@@ -1,5 +1,6 @@
 //! The pipeline, on real threads and beside a reader, answers seeded requests like the plain path in series.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +13,8 @@ use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{
-    Action, Block, BlockContents, Envelope, Hash, KeyHash, Membership, Operation, Permissions, TransferId,
+    AccountKind, Action, Block, BlockContents, Envelope, Hash, KeyHash, Membership, Operation, Permissions,
+    TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -302,5 +304,110 @@ fn fault_of_the_tuned_path_is_named_once_and_the_blocks_behind_it_match() {
             ExecutionResult::Executed(ExecutionOutcome::Matched) => assert_ne!(index, 4),
             result => panic!("request {index}: {:.200}", format_result(&result)),
         }
+    }
+}
+
+fn create_build_request(parent: BuildParent, time_ms: u64, envelope: Envelope) -> ExecutionRequest {
+    ExecutionRequest::Build {
+        parent,
+        required_envelopes: vec![envelope],
+        timestamp_us: time_ms * 1000,
+        max_operations: 10_000,
+        quarantined_envelopes: Vec::new(),
+        use_plain_path: false,
+    }
+}
+
+#[test]
+fn build_withholds_an_unpermitted_debit_of_an_issuer_or_hold_from_its_unsealed_parent() {
+    let cluster = TestCluster::with_changes(&[1], 1, ACCOUNT_COUNT, |it| it.protocol_version = Some(3));
+    let (time_ms, issuer) = (cluster.genesis.timestamp_us / 1000 + 1000, ACCOUNT_COUNT + 1);
+    let create_id = |index| TransferId::new(time_ms, index);
+    let (gateway_key, gateway) = (derive_test_key("late-gateway"), cluster.genesis.signers.len() as u16);
+    let currency = generate_accounts(1).next().unwrap().currency;
+    let opening = Action::OpenAccount { account: issuer, currency, kind: AccountKind::Issuer };
+    let hold = Action::Hold { debit: issuer, credit: 1, amount: 5, timeout_seconds: 60 };
+    let create_transfer = |debit| Action::Transfer { debit, credit: 1, amount: 5, up_to: false };
+    let capture = Action::Capture { hold_id: create_id(2), amount: None };
+    for (action, expected_count) in [(create_transfer(issuer), 0), (capture, 0), (create_transfer(2), 1)] {
+        let mut executor = Executor::new(create_sequencer(&cluster, LedgerConfig::default()), None);
+        let addition =
+            Operation::new_add_signer(create_id(0), gateway_key.get_public_key(), Permissions::TRANSFER);
+        let parent = BuildParent::Block(cluster.genesis.get_header().compute_hash());
+        executor.handle_request(create_build_request(parent, time_ms, cluster.sign_envelope(vec![addition])));
+
+        let operations = vec![Operation::new(create_id(1), opening), Operation::new(create_id(2), hold)];
+        let request =
+            create_build_request(BuildParent::PreviousBuild, time_ms + 1, cluster.sign_envelope(operations));
+        let unsealed = Cell::new(Some(executor.prepare_request(request, || ())));
+        let wait_until_idle = || drop(unsealed.take().map(|request| request.apply_block().seal_block()));
+        let operations = vec![Operation { origin: 7, ..Operation::new(create_id(3), action) }];
+        let envelope = Envelope::sign(&cluster.genesis, gateway, &gateway_key, operations).unwrap();
+        let request = create_build_request(BuildParent::PreviousBuild, time_ms + 2, envelope);
+        let request = executor.prepare_request(request, wait_until_idle);
+        wait_until_idle();
+        let ExecutionResult::Built(Some(block)) = request.apply_block().seal_block() else {
+            panic!("the build of {action:?} failed")
+        };
+        assert_eq!(block.get_results().len(), expected_count, "{action:?}: {:?}", block.get_results());
+    }
+}
+
+#[test]
+fn state_sync_between_the_stages_of_a_block_leaves_the_new_ledger_intact() {
+    let mut script = Script::new(0);
+    script.add_foreign_blocks(3);
+    let get_block = |step: &Step| match &step.request {
+        ExecutionRequest::Execute { block, .. } => block.clone(),
+        _ => unreachable!(),
+    };
+    let blocks = Vec::from_iter(script.steps.iter().map(get_block));
+    let (parent, envelope) =
+        (BuildParent::Block(blocks[0].get_header().parent_hash), script.generate_envelopes().remove(0));
+    let build = create_build_request(parent, script.time_ms, envelope);
+    let (execution, matched) = (&script.steps[0].request, "Executed(Matched)");
+    // The height of the new ledger is `None` while the download runs.
+    let cases = [
+        (&build, None, "Built(None)"),
+        (&build, Some(0), "Built(None)"),
+        (&build, Some(2), "Built(None)"),
+        (execution, None, "Executed(ParentUnavailable)"),
+        (execution, Some(0), matched),
+        (execution, Some(1), "Executed(ParentUnavailable)"),
+        (execution, Some(2), "Executed(ParentUnavailable)"),
+    ];
+    for ((request, synced_height, expected), is_applied) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let replica = create_sequencer(&script.cluster, LedgerConfig::default());
+        let install_ledger = |height: usize| {
+            let mut ledger = create_ledger(&script.cluster, LedgerConfig::default());
+            blocks[..height].iter().for_each(|block| ledger.replay_block(block).unwrap());
+            ledger.verify_state_root().unwrap();
+            *replica.ledger.write() = Some(ledger);
+        };
+        let mut executor = Executor::new(replica.clone(), None);
+        let stale = executor.prepare_request(request.clone(), || ());
+        let stale = if is_applied { stale.apply_block() } else { stale };
+        replica.take_ledger().unwrap();
+        synced_height.into_iter().for_each(install_ledger);
+        // The first request for the new ledger is prepared before the stale one ends.
+        let height = synced_height.unwrap_or(0);
+        let next =
+            synced_height.map(|_| executor.prepare_request(script.steps[height].request.clone(), || ()));
+        let stale = if is_applied { stale } else { stale.apply_block() };
+        let next = next.map(|request| request.apply_block());
+        let case = format!("{expected} at height {synced_height:?}, is_applied = {is_applied}");
+        assert_eq!(format_result(&stale.seal_block()), expected, "{case}");
+        let result = next.map(|request| request.seal_block()).unwrap_or_else(|| {
+            install_ledger(height);
+            executor.handle_request(execution.clone())
+        });
+        let later =
+            script.steps[height + 1..].iter().map(|step| executor.handle_request(step.request.clone()));
+        for result in std::iter::once(result).chain(later) {
+            assert_eq!(format_result(&result), matched, "{case}");
+        }
+        assert!(replica.read_ledger_if(|ledger| ledger.is_idle_at(blocks[2].get_hash())).is_some(), "{case}");
     }
 }
