@@ -3,6 +3,7 @@
 //! `attestlog-node` and `attestlog-simulator` both run this code. Each supplies a [`Host`], and decides when
 //! the jobs for the executor, the journal and catch-up run.
 
+mod block_parts;
 mod driver;
 mod epoch_exchange;
 mod execution_timer;
@@ -16,6 +17,7 @@ mod routing;
 mod settings;
 mod state_probe;
 
+pub use block_parts::{BlockPart, PartJoiner, SentBodies, join_parts};
 pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version};
 pub use epoch_exchange::{is_independent_of_sender, select_epoch_proofs};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};

@@ -53,6 +53,10 @@ pub async fn run_event_loop(
                     }
                     continue;
                 }
+                Event::BodyOrdered { timestamp_us, bytes } => {
+                    host.send_body(timestamp_us, bytes);
+                    continue;
+                }
                 Event::StreamsGrew => DriverEvent::StreamsGrew,
                 Event::EpochProofs(proofs) => DriverEvent::EpochProofs(proofs),
                 Event::Shutdown => DriverEvent::Shutdown,
