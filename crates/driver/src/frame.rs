@@ -27,7 +27,6 @@ pub enum PeerFrame {
     SilentVerifiers(Vec<NodeIndex>),
     Clock(ClockMessage),
     Survey(SurveyMessage),
-    BlockPart(crate::BlockPart),
 }
 
 /// `Query::CommitHeight` and `Query::CommitStatement` between nodes, for the freshness rounds that a node runs for its callers.
@@ -70,9 +69,6 @@ impl PeerFrame {
             FrameKind::SilentVerifiers => borsh::from_slice(payload)
                 .map(Self::SilentVerifiers)
                 .map_err(|error| DecodeError::new(format!("list of silent verifiers: {error}"))),
-            FrameKind::BlockPart => borsh::from_slice(payload)
-                .map(Self::BlockPart)
-                .map_err(|error| DecodeError::new(format!("part of a block: {error}"))),
             FrameKind::Survey => borsh::from_slice(payload)
                 .map(Self::Survey)
                 .map_err(|error| DecodeError::new(format!("survey message: {error}"))),
@@ -124,7 +120,7 @@ impl PeerFrame {
             Self::Sync(_) => Lane::Sync,
             // The recipient's consensus thread would have to decode a frame of the Control lane.
             Self::Stream(_) | Self::CommitHeight(_) | Self::Clock(_) | Self::SilentVerifiers(_) => Lane::Bulk,
-            Self::Survey(_) | Self::BlockPart(_) => Lane::Bulk,
+            Self::Survey(_) => Lane::Bulk,
         }
     }
 }

@@ -61,7 +61,6 @@ impl FrameSummary {
             (FrameKind::SilentVerifiers, _, Lane::Bulk) => {
                 (is_from_sequencer && !committee.is_sequencer(to), 0)
             }
-            (FrameKind::BlockPart, _, Lane::Bulk) => (is_from_sequencer, MAX_BLOCK_BYTES),
             (FrameKind::Stream, _, Lane::Bulk) => {
                 (is_from_sequencer && committee.is_sequencer(to), MAX_BLOCK_BYTES)
             }

@@ -3,7 +3,6 @@
 //! `attestlog-node` and `attestlog-simulator` both run this code. Each supplies a [`Host`], and decides when
 //! the jobs for the executor, the journal and catch-up run.
 
-mod block_parts;
 mod driver;
 mod epoch_exchange;
 mod execution_timer;
@@ -17,7 +16,6 @@ mod routing;
 mod settings;
 mod state_probe;
 
-pub use block_parts::{BlockPart, PartJoiner, SentBodies, join_parts};
 pub use driver::{Driver, DriverEvent, MembershipError, check_protocol_version};
 pub use epoch_exchange::{is_independent_of_sender, select_epoch_proofs};
 pub use frame::{CommitHeightMessage, FrameKind, PeerFrame};

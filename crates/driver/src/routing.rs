@@ -60,7 +60,6 @@ pub fn route_frame(replica: &Replica, from: NodeIndex, frame: PeerFrame) -> Resu
         PeerFrame::CommitHeight(CommitHeightMessage::StatementReply { request_id, statement }) => {
             Delivery::CommitStatement { request_id, statement }
         }
-        PeerFrame::BlockPart(_) => return Err(DecodeError::new("the part of a block was not joined")),
         PeerFrame::Clock(message) => Delivery::Clock(message),
         PeerFrame::Survey(message) => Delivery::Survey(message),
         PeerFrame::SilentVerifiers(verifiers) => {

@@ -53,10 +53,6 @@ pub async fn run_event_loop(
                     }
                     continue;
                 }
-                Event::BodyOrdered { timestamp_us, bytes } => {
-                    host.send_body(timestamp_us, bytes);
-                    continue;
-                }
                 Event::StreamsGrew => DriverEvent::StreamsGrew,
                 Event::EpochProofs(proofs) => DriverEvent::EpochProofs(proofs),
                 Event::Shutdown => DriverEvent::Shutdown,

@@ -64,12 +64,7 @@ pub fn start_executor(
                 #[cfg(feature = "fault-injection")]
                 crate::faults::alter_ledger(&_shared.replica);
                 let timer = RequestTimer::start(&request);
-                let timestamp_us = match &request {
-                    ExecutionRequest::Build { timestamp_us, .. } => *timestamp_us,
-                    _ => 0,
-                };
-                let send_body = |bytes| _shared.send_event(Event::BodyOrdered { timestamp_us, bytes });
-                pipeline.submit_request_with(request, timer, send_body);
+                pipeline.submit_request(request, timer);
             }
         }
     })?;

@@ -58,7 +58,6 @@ pub struct NodeHost {
     /// When each recent block was built or received.
     block_arrivals: VecDeque<(Hash, Instant)>,
     tracer: ConsensusTracer,
-    sent_bodies: attestlog_driver::SentBodies,
 }
 
 impl NodeHost {
@@ -84,15 +83,6 @@ impl NodeHost {
             report_budgets: BTreeMap::new(),
             executor,
             block_arrivals: VecDeque::new(),
-            sent_bodies: Default::default(),
-        }
-    }
-
-    /// A body that goes directly arrives too soon to hide the execution of its block.
-    pub fn send_body(&mut self, timestamp_us: u64, bytes: bytes::Bytes) {
-        if self.network.select_route(bytes.len()) == Route::Relayed {
-            let frame = PeerFrame::BlockPart(self.sent_bodies.create_body(timestamp_us, bytes));
-            self.network.disseminate(frame.encode());
         }
     }
 }
@@ -117,13 +107,6 @@ impl Host for NodeHost {
     }
 
     fn disseminate_frame(&mut self, frame: &PeerFrame) {
-        if let PeerFrame::Consensus(message) = frame
-            && let Some(seal) = self.sent_bodies.create_seal(message)
-        {
-            let (node, committee) = (self.shared.replica.node, self.shared.replica.get_committee());
-            return self
-                .send_frame(committee.get_nodes().filter(|peer| *peer != node), &PeerFrame::BlockPart(seal));
-        }
         self.network.disseminate(frame.encode());
         self.has_queued_broadcast = true;
     }

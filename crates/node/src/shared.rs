@@ -31,11 +31,6 @@ pub enum Event {
     PeerInput(NodeIndex),
     /// The streams have grown enough to affect when a block is cut.
     StreamsGrew,
-    /// A build has selected this body, and has yet to execute it.
-    BodyOrdered {
-        timestamp_us: u64,
-        bytes: bytes::Bytes,
-    },
     /// They are not verified.
     EpochProofs(Vec<Arc<EpochProof>>),
     Shutdown,

@@ -101,11 +101,6 @@ pub(crate) struct StagedRequest {
 }
 
 impl StagedRequest {
-    pub fn get_built_body(&self) -> Option<bytes::Bytes> {
-        let Work::Build(build, _) = &self.work else { return None };
-        Some(build.body.as_bytes().clone())
-    }
-
     pub fn count_entries(&self) -> usize {
         match &self.work {
             Work::Execute(execution, _) => execution.block.get_results().len(),

@@ -71,22 +71,9 @@ impl<T: Send + 'static> ExecutionPipeline<T> {
 
     /// Prepares `request`, and passes it on. Blocks while the later stages are full.
     pub fn submit_request(&mut self, request: ExecutionRequest, tag: T) {
-        self.submit_request_with(request, tag, drop)
-    }
-
-    /// `send_body` receives the body of a build before its execution.
-    pub fn submit_request_with(
-        &mut self,
-        request: ExecutionRequest,
-        tag: T,
-        send_body: impl FnOnce(bytes::Bytes),
-    ) {
         let Output { deliver_result, queued_count, queue_emptied } = &*self.output;
         let wait_until_idle = || queue_emptied.wait_while(&mut queued_count.lock(), |count| *count > 0);
         let request = self.executor.prepare_request(request, wait_until_idle);
-        if let Some(bytes) = request.get_built_body() {
-            send_body(bytes);
-        }
         if request.count_entries() < MIN_PIPELINED_ENTRY_COUNT && *queued_count.lock() == 0 {
             return deliver_result(tag, request.apply_block().seal_block());
         }
