@@ -26,7 +26,8 @@ Verifiers already named their nearest sequencer in their pings, so sites need no
 - **Fewer faults.** A site of seven tolerates three faulty relays, and Byzantine verifiers can all name one site. Its nodes then need a repair for every block.
   More than 16 repairs in a second therefore return the leader to the relays of all verifiers for 60 s. Byzantine verifiers can force that state, which is the earlier behavior.
 - **The leader's link.** Seven copies instead of 1.5 would be slower on a link of 100 Mbit/s. A rule on the latency of locks was considered, and dropped:
-  `max_direct_egress_bytes` already states how much a leader may send for one payload, and blocks that queue grow beyond it.
+  `max_direct_egress_bytes` already states how much a leader may send for one payload, and blocks that queue grow beyond it. That limit of 300 kB was too low for the
+  national load, whose blocks often exceeded it, so the sites may take twice as much.
 - **A relay's budget** is 8 MB/s for each origin. A site's relay carries a quarter of the payload instead of a twenty-first, so the origin keeps a copy of that budget.
 
 ## What it gains
