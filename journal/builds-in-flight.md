@@ -6,7 +6,7 @@ Four changes to when a leader cuts and when its term ends. [national-rail.md](na
 | --- | --- | --- |
 | Up to three builds in flight, with a backlog | The executor's [stages](staged-execution.md) overlap only if the next block is cut before the last is built. | Not measured apart from the stages |
 | A term ends early only after 750 ms of full blocks | The backlog of a handover fills a block, and one full block ended the next term after 2 s. | Read from the code, and shown in a scenario |
-| Up to 16 unfinalized blocks under a backlog too | With 8, blocks across sites had 5,000 transfers. Each stage takes time by the size of the block, and they were too large for [relays in each site](site-relays.md). | Dissemination fell from 25 to 19 ms, together with a higher limit for those relays and on other machines |
+| Up to 16 unfinalized blocks under a backlog too | With 8, blocks across sites had 5,000 transfers. Each stage takes time by the size of the block, and they were too large for [relays in each site](site-relays.md). | With two large submitters, dissemination fell from 36 to 19 ms, together with the other changes of that hour and on other machines |
 | A lag is reported later in a view's first 300 ms | See below. | Chains of 13 short terms ended, on other machines |
 
 ## The chains of short terms

@@ -99,6 +99,7 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - Under CPU starvation and a flood of batches, verifiers once listed an honest leader as `censoring` ([ci-time.md](ci-time.md)).
 - An id that only an observer holds stays `pending`, with `unavailable`, if that node sheds the query for the whole timeout.
 - Tools with `--url` may wait about 7 s for a name's silent first address. `cluster down` kills a gateway after 10 s, although its drain may take 20 s.
+- Submitters that share connections also share a sequencer's penalty for an unknown signer. One lookup failed, for no known reason, in [a run that killed every node twice](independent-check-of-the-stages.md).
 - A long database lock can raise the sink's timeouts to 16 minutes.
 - Seen on real processes, and not traced: a status once said that the log had stopped while payments committed with syncs of 600 ms.
   A node that was paused during a state sync and a restore repeated the sync every second.
@@ -193,7 +194,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - A submitter in its own process costs a sequencer as many packets as in 0.3.0. The client port's threads have the priority of consensus and execution.
 - Across sites, leaving a yielding origin costs 16 ms of p99 if its pauses are under 30 ms (simulated).
 - A node builds a signer's table at its first signature, so starting under the load of 3,000 signers costs it 0.3 to 0.7 core-seconds at once.
-- While holds expire in every block, the leader's stages do not overlap, because expiry ids use the parent's hash. Certificates are still verified on the consensus thread.
+- While holds expire in every block, the leader's stages do not overlap, because expiry ids use the parent's hash. Nor do they while a token that may issue sends through a signer that may not.
+- Certificates are still verified on the consensus thread.
 - A hedge that the budget skips is not tried again, and only the first envelope of a submission is hedged.
 - `standby_that_a_liar_keeps_behind_still_leads` exceeded 5 s once, on an intermediate build with hedging. Seeds 0 to 59 passed at e504dac9. The cause is unknown.
 - A client timeout above the id window halves the final rate in a long overload, because expired ids are still sent.
@@ -234,7 +236,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - No test has a liar that starts inside an honest sequencer's long term, or liars beside yielding on real processes.
 - Looser than in 0.3.0: the failover test waits longer for a resumed sequencer, hidden locks are tested only without the mesh, and the rate after a pause in overload is the sum of 8 seeds.
 - Also looser: the rate of nodes seven times slower is the mean of 8 seeds, a throttled sequencer may be skipped as `lossy`, and the key filter may take 13 bytes a key instead of 10.
-- The simulator runs the executor's stages in series. Seeded tests on real threads cover their overlap. No target without AVX2 was compiled.
+- The simulator runs the executor's stages in series. Seeded tests on real threads cover their overlap. Binaries with fault injection overlap less. No target without AVX2 was compiled.
 - `recover --without` ignores a liar's claim that it can vote, and nodes refuse their report to retired keys. Neither has a test.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
