@@ -39,7 +39,7 @@ With that, one round serves every server, as on the client port, and a balance r
 
 ## Wrong guesses
 
-- "Every client reads before it submits." A submitter whose signer is in the genesis does not, so its head stayed provisional and it paid into the new log. Its connections now need the first round.
+- "Every client reads before it submits." A submitter whose signer is in the genesis does not, so its head stayed provisional and it paid into the new log. Its first receipt now needs that round. Its connections must not, since `bench` and a gateway start without a quorum.
 - "One verifier makes the crate a fifth smaller." The change removed 4,789 lines from `src` and added 3,800, for the rules of incarnations, the transport interface and what the tools had on their own.
 
 | Lines of Rust in `crates/client` | With tests | Without |

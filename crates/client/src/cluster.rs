@@ -168,12 +168,18 @@ impl Cluster {
         result
     }
 
-    /// Returns a connection for envelopes. Its log has had a quorum and holds the verified head. It closes at a recovery.
+    /// Has `node` run the client's first round, unless that is done. No receipt counts before it.
+    pub async fn ensure_started(&self, node: NodeIndex) -> Result<(), NodeError> {
+        if self.verifier.is_started(true) {
+            return Ok(());
+        }
+        Box::pin(confirm_committee(&Address(self, &self.find_node_address(node)?.0))).await
+    }
+
+    /// Returns a connection for envelopes, also without a quorum. Its log holds the verified head. It closes at a recovery.
     pub async fn connect_node(self: &Arc<Self>, node: NodeIndex) -> Result<ClientConnection, NodeError> {
         let connection = self.open_connection(node).await?;
-        if !self.verifier.is_started(true) {
-            confirm_committee(&Address(self, &self.find_node_address(node)?.0)).await?;
-        }
+        self.ensure_started(node).await.ok();
         self.check_incarnation(node, connection.incarnation)?;
         self.verifier.check_head_survived()?;
         Ok(connection)

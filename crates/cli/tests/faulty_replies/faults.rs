@@ -4,6 +4,7 @@ use attestlog_types::NodeIndex;
 use attestlog_types::statement::Fact;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply};
 
+use crate::chain::Chain;
 use crate::cluster::MockReply;
 use crate::queries::change_subject;
 use crate::scenario::{HEAD_HEIGHT, RECENT_HEIGHT, Scenario};
@@ -52,13 +53,22 @@ impl Fault {
         query: &Query,
         honest_reply: Result<QueryReply, QueryError>,
     ) -> MockReply {
+        let answer_from = |log: &Chain| {
+            let mut reply = log.answer_query(node, query)?;
+            // The mock signs a round with every verifier's key. A faulty server can only relay an honest one.
+            if let Answer::FreshHead { round, .. } = &mut reply.answer
+                && let Answer::FreshHead { round: honest_round, .. } = honest_reply.clone()?.answer
+            {
+                *round = honest_round;
+            }
+            Ok(reply)
+        };
         Some(match self {
-            Self::OldState => scenario.old_state.answer_query(node, query),
-            Self::OldStateAtHead => scenario
-                .old_state
-                .answer_query(node, query)
-                .map(|reply| QueryReply { height: HEAD_HEIGHT, ..reply }),
-            Self::OldEpoch => scenario.old_epoch.answer_query(node, query),
+            Self::OldState => answer_from(&scenario.old_state),
+            Self::OldStateAtHead => {
+                answer_from(&scenario.old_state).map(|reply| QueryReply { height: HEAD_HEIGHT, ..reply })
+            }
+            Self::OldEpoch => answer_from(&scenario.old_epoch),
             // A block by its height is not a fresh read.
             Self::ReplacedLog
                 if matches!(query, Query::Accounts { .. } | Query::Finality(BlockSelector::Latest)) =>

@@ -298,6 +298,12 @@ impl<'a, T: Transport> Attempt<'a, T> {
             Err(NodeError::Query(QueryError::Overloaded)) => self.overloaded_nodes.insert(node),
             _ => self.overloaded_nodes.remove(&node),
         };
+        // One of two servers decides these, so the caller's retry must start at the other.
+        if !T::IS_AUTHENTICATED
+            && matches!(verdict, Err(NodeError::Query(QueryError::NotFound(_) | QueryError::Invalid(_))))
+        {
+            self.reader.get_transport().demote_peer(node);
+        }
         let stake = self.get_weight(&node);
         match verdict {
             Ok(Verdict::Accept(value)) => {

@@ -109,6 +109,7 @@ impl SequencerConnection {
                     self.cluster.handle_epoch_notice(self.node, proof.clone()).await?
                 }
                 ServerMessage::Finality(proof) => {
+                    self.cluster.ensure_started(self.node).await?;
                     self.query_connections.anchor_finality(self.node, proof).await?
                 }
                 _ => {}

@@ -222,6 +222,19 @@ async fn submitter_sends_nothing_to_the_restored_log() {
 }
 
 #[tokio::test]
+async fn submitter_connects_without_a_round_and_accepts_no_receipt_before_one() {
+    let cluster = start_cluster();
+    cluster.set_query_handler(cluster.keys.committee.get_nodes(), |chain, node, query| match query {
+        Query::FreshHead { .. } | Query::CommitHeight => Some(Err(QueryError::NotReady)),
+        _ => Some(chain.answer_query(node, query)),
+    });
+    let config = SubmitterConfig { timeout: Duration::from_millis(500), ..SubmitterConfig::default() };
+    let (submitter, transfer) = (cluster.start_submitter_with(config).await, create_transfer(1));
+    assert_eq!(describe_outcomes(&submitter.submit(vec![transfer]).await.unwrap()), ["pending"]);
+    assert!(cluster.lock_chain().list_entries().iter().any(|logged| logged.entry.operation == transfer));
+}
+
+#[tokio::test]
 async fn stored_receipts_and_renewals_verify_only_if_their_block_survives() {
     let cluster = start_cluster();
     let (reader, mut receipts) = (cluster.create_reader(), Vec::new());
