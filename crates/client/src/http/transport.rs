@@ -185,7 +185,16 @@ impl Transport for HttpTransport {
             if round.start_time > Instant::now() {
                 sleep_until(round.start_time).await;
             }
-            Box::pin(reader.run_exchange(run_signed_round)).await
+            // Every correct server can run a round, so no refusal decides it.
+            let exchange = |server| async move {
+                run_signed_round(server).await.map_err(|error| match error {
+                    NodeError::Query(QueryError::NotFound(_) | QueryError::Invalid(_)) => {
+                        NodeError::InvalidReply(format!("it refuses a freshness round: {error}"))
+                    }
+                    error => error,
+                })
+            };
+            Box::pin(reader.run_exchange(exchange)).await
         };
         let height = tokio::time::timeout(reader.get_timeout(), round.height.get_or_init(run_round)).await;
         height.map_err(|_| ReadError::Timeout(reader.get_timeout()))?.clone()
