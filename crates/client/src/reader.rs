@@ -125,6 +125,11 @@ impl<T: Transport> Reader<T> {
         Self { min_height: Some(min_height), needs_first_round: false, ..self.with_timeout(self.timeout) }
     }
 
+    /// Returns a reader that reads past blocks even if its first freshness round fails. Its fresh reads stay fresh.
+    pub fn with_optional_first_round(&self) -> Self {
+        Self { needs_first_round: false, ..self.with_timeout(self.timeout) }
+    }
+
     /// Returns a reader that gives up on each read after `timeout`. The default is 5.5 s.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, shared: self.shared.clone(), queues: Arc::default(), ..*self }

@@ -172,7 +172,9 @@ pub fn run_export(command: &ExportCommand) -> Result<()> {
     let (ExportCommand::Transfers { common, .. }
     | ExportCommand::Balances { common, .. }
     | ExportCommand::Statement { common, .. }) = command;
-    let (source, target) = (&common.source.open_source()?, &common.target);
+    let mut source = common.source.open_source()?;
+    source.access.make_first_round_optional();
+    let (source, target) = (&source, &common.target);
     let summary = match command {
         ExportCommand::Transfers { period, .. } => {
             let start = PeriodStart::resolve(source, period.from)?;

@@ -80,6 +80,10 @@ impl LogAccess for ClusterAccess {
         }?)
     }
 
+    fn make_first_round_optional(&mut self) {
+        self.reader = self.reader.with_optional_first_round();
+    }
+
     fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()> {
         *epochs = self.get_epochs();
         Ok(())

@@ -9,10 +9,11 @@ use attestlog_client::{NodeError, ReadError};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError};
-use attestlog_types::{Currency, CurrencySource, FinalityProof, Header};
+use attestlog_types::{Currency, CurrencySource, FinalityProof, Header, VerifyError};
 use tokio::runtime::Runtime;
 
 use super::{EncodedBatch, LogAccess, OfferedState, REQUEST_BYTES};
+use crate::chain::InvalidLog;
 use crate::connection::{create_runtime, get_variable};
 use crate::trust_store::{has_custom_roots, load_certificates};
 
@@ -54,6 +55,19 @@ impl HttpAccess {
         Ok(Self { reader: reader.with_timeout(REQUEST_TIMEOUT), min_height, runtime: create_runtime()? })
     }
 
+    /// The reader's error names no height, which an audit must report.
+    fn find_invalid_certificate(&self, selector: BlockSelector) -> Option<InvalidLog> {
+        let (reader, query) = (self.reader.with_min_height(0), Query::Finality(selector));
+        let Answer::Finality(proof) = self.run_read(|| reader.query_server(&query)).ok()?.answer else {
+            return None;
+        };
+        let is_invalid = |error: &VerifyError| {
+            !matches!(error, VerifyError::UnknownEpoch { .. } | VerifyError::UnknownIncarnation(_))
+        };
+        let error = reader.get_epochs().verify_linked_finality(&proof).err().filter(is_invalid)?;
+        Some(InvalidLog::new(proof.certificate.map_or(0, |certificate| certificate.vote.height), error))
+    }
+
     /// The reader waits for the server's `Retry-After`.
     fn run_read<T, F: Future<Output = Result<T, ReadError>>>(
         &self,
@@ -82,10 +96,20 @@ fn load_authorities(ca_path: Option<&Path>) -> Result<Authorities> {
 
 impl LogAccess for HttpAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
-        Ok(match (selector, self.min_height) {
+        let result = match (selector, self.min_height) {
             (BlockSelector::Latest, Some(height)) => self.run_read(|| self.reader.wait_for_head(height)),
             _ => self.run_read(|| self.reader.read_finality(selector)),
-        }?)
+        };
+        if let Err(error @ ReadError::Node { error: NodeError::InvalidReply(_), .. }) = &result
+            && let Some(invalid) = self.find_invalid_certificate(selector)
+        {
+            return Err(anyhow::Error::from(invalid).context(error.to_string()));
+        }
+        Ok(result?)
+    }
+
+    fn make_first_round_optional(&mut self) {
+        self.reader = self.reader.with_optional_first_round();
     }
 
     fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()> {

@@ -65,6 +65,9 @@ pub trait LogAccess: Send + Sync {
     /// `BlockSelector::Latest` covers every earlier receipt, unless the user has chosen a height or an archive.
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof>;
 
+    /// Lets the source serve past blocks while no quorum confirms its incarnation.
+    fn make_first_round_optional(&mut self) {}
+
     /// Returns whether the source is a copy on disk whose last block a recovery in `epochs` has replaced.
     fn is_head_replaced(&self, _epochs: &EpochChain) -> bool {
         false
