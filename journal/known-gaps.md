@@ -63,7 +63,6 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | A node that cannot seal its blocks keeps every id in memory, and grows by about 2 MB/s at 90,000 transfers/s. | `crates/catchup/tests/catch_up/lookups.rs` |
-| A package opens a connection for each concurrent `read_head` and read of an unknown account, so about 1,000 use up the usual limit of descriptors. | `connectors/unshared_reads_exhaust_descriptors` |
 | One skipped turn is reported as `sequencer_skipped` for a whole cycle of terms, about 150 s. | `crates/consensus/tests/scenarios/yielding.rs` |
 | With one archive, `history_at_risk` shows where snapshots are rarer than `retention`. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it. | `clients/tests/test_java_cluster.py` |
@@ -92,6 +91,7 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
 - A lying sequencer's `PartlyLogged` or `MissingPermission` may split an import's envelope, and so reorder its rows. `audit --archive` may skip segments above the manifest.
 - A state sync may wait for a lock of the maintenance thread, `find_replacement` reads the disk on the event loop, and `FairSemaphore` charges a pause to the token that was reading.
+- A package's reads of unknown accounts open up to 32 connections for each batch in progress.
 - A package's concurrent lookups with `min_height` open one connection each. Seen on real processes.
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.

@@ -9,8 +9,6 @@ import asyncio
 from case_support import IS_CONTROL, run_case
 from reads_after_pause_exhaust_descriptors import READ_COUNT, find_open_errors, start_limited_client
 
-IS_EXPECTED_TO_FAIL = True
-
 
 async def run_reads(client):
     def start_read(index):

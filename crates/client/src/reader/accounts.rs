@@ -12,7 +12,7 @@ use attestlog_types::state::BalanceProof;
 use attestlog_types::terms_proof::TermsProof;
 use attestlog_types::wire::{Answer, MAX_ACCOUNT_IDS, Query, QueryReply};
 use attestlog_types::{Account, AccountState, FinalityProof, NodeIndex, ProvenAccounts};
-use futures_util::future::join_all;
+use futures_util::stream::{self, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,6 +24,8 @@ use crate::{NodeError, ReadError};
 
 /// The shortest time between two queries that are not full. See `journal/balance-reads.md`.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// For each batch. Over HTTP, each unknown account needs a request, and each request a connection.
+const MAX_CONCURRENT_DENIALS: usize = 32;
 
 /// An account at a final height.
 #[derive(Clone, Debug)]
@@ -231,7 +233,8 @@ impl<T: Transport> Reader<T> {
             && is_same_committee(&*self.confirm_committee().await?, &committee)
         {
             let answer_reads = |(id, senders)| self.report_absence(id, height, &denying_peers, senders);
-            Box::pin(join_all(mem::take(batch).into_iter().map(answer_reads))).await;
+            let reports = Vec::from_iter(mem::take(batch).into_iter().map(answer_reads));
+            Box::pin(stream::iter(reports).buffer_unordered(MAX_CONCURRENT_DENIALS).count()).await;
         }
         Ok(())
     }
