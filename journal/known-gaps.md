@@ -51,7 +51,7 @@ Each test is marked as expected to fail.
 | During a recovery, a running node that lacks the proof can still take replaced blocks from an excluded node or a liar, and then needs an empty disk. If every sequencer does, the log waits for that. | `crates/simulator/tests/simulator/recovery.rs` |
 | A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
-| Lying sequencers can keep a verifier that their quorum does not need from voting. | `crates/simulator/tests/simulator/random.rs` |
+| Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, an overload can keep an epoch from activating. | `crates/simulator/tests/simulator/random.rs` |
 | With blocks of 4 entries, an id window of 1 or 2 s and faulty members, an overload can leave every new payment without a receipt for over 30 s. | `crates/simulator/tests/simulator/random.rs` |
 | One lying sequencer can delay a payment by up to 1.4 s, and raise p99 by more than half. | `crates/simulator/tests/simulator/known_delays.rs` |
 | A sequencer that delays each block by 40 ms keeps its turns, and pauses of 300 ms on every node can cost an honest one its turns. | `crates/simulator/tests/simulator/known_delays.rs` |
@@ -246,7 +246,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The cases that need idle cores ran as a set at f0d8f144, on a loaded machine: 35 passed, 3 failed as expected, and `stress/window_collapses_after_disks_slow_down` had a payment of 6.9 s
   at a load average of about 200. On idle cores it then passed twice, with 0.5 s. Their controls were not run as a set.
 - `record/old_dissent_quarantines_after_epoch` once saw no report of its dissent within 10 s, probably because the verifier had only just restarted. Its setup now repeats the dissent.
-- An overload with tiny blocks and an id window of 600 ms once kept every epoch from activating. Its 200 variants now pass, and the change that ended it was not isolated.
+- An overload with tiny blocks and an id window of 600 ms now keeps the epoch from activating in 1 of 400 variants. The change that made it rarer was not isolated, and CI does not search for it.
 - Seed 30053441 is a regression seed without a scenario.
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batches were partial. The large model checks passed at `fa96976b`, and the signing rules have not changed since.

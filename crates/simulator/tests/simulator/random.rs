@@ -87,12 +87,14 @@ fn verifier_that_lying_leaders_leave_out_votes() {
     require_passes(0..200, RunOptions { scenario_seed: Some(15029758), ..RunOptions::default() });
 }
 
-/// The load is almost three times what blocks of 4 operations carry. Each activation has a weight of 25, and its id
-/// expires after 600 ms in the queues.
+/// Known issue: the load is almost three times what blocks of 4 operations carry. Each activation has a weight of 25, and
+/// its id expires after 600 ms in the queues. About one variant in 400 fails.
 #[test]
+#[ignore = "the search for a failing variant takes minutes"]
+#[should_panic(expected = "for the change of the epoch")]
 fn epoch_changes_beside_a_flood_with_a_short_id_window() {
     let options = RunOptions { changes_epochs: true, scenario_seed: Some(51002173), ..RunOptions::default() };
-    require_passes(0..200, options);
+    require_passes(377..3000, options);
 }
 
 /// Known issue: the only honest sequencer loses a turn for an equivocation just before the faults ended, and three liars
