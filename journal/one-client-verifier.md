@@ -52,6 +52,20 @@ The goal of a fifth is missed. The submitter, which this change does not touch, 
 - "Every restore has a recovery proof." A rollback of every disk has none. So a native client compares its head with the first node that it reconnects to, and any client ends at a newer block that contradicts its head.
 - "A child of `fork` can share its parent's committee." Keys build their tables on first use, under a lock. The child builds its own chain from the parent's links.
 
+## Read speed
+
+One machine with 4 sequencers and 31 verifiers on 12 cores, and `bench --rate 1000 --unlinked --reads-per-payment N` on 4 others, for 5 s after a warm-up of 2 s.
+Each binary ran its own cluster, so the nodes' other changes count too. No read failed.
+
+| Fresh reads/s | Binary | p50 (ms) | p99 (ms) | `bench`'s CPU (s) |
+| --- | --- | --- | --- | --- |
+| 99,000 | Before | 5.2, 5.3 | 12, 12 | 11.7, 10.8 |
+| 99,000 | After | 5.6, 5.0 | 13, 13 | 12.0, 11.8 |
+| 296,000 | Before | 6.9, 6.7 | 16, 15 | 19.1, 18.8 |
+| 296,000 | After | 8.9, 7.3 | 88, 77 | 19.0, 19.6 |
+
+The higher p99 at 296,000 is not explained. It was 50 and 36 ms in two more runs, and 32 and 17 ms after a warm-up of 4 s.
+
 ## What no design can end
 
 - A client that knows later keys cannot tell a recovery that dropped them from a forgery by the retired ones. It needs the operator's checkpoint, and its payments stay `pending` until then.
