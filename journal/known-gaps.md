@@ -110,7 +110,7 @@ These are documented limits or costs of a fix, and have no expected failure.
 
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
-- A new client with `min_height`, no checkpoint and no quorum within 1 s gets what its node holds, which may be a replaced block.
+- An `export`, or a new client with `min_height`, that has no checkpoint and reaches no quorum within 1 s gets what its node holds, which may be a replaced block.
 - After a rollback of every disk without `recover`, a package notices only while the log is shorter than its head.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
