@@ -1,7 +1,7 @@
 # The archive's objects
 
 **Status: designed, and not in the product.** Nodes and commands still use [archive directories and full backups](../docs/storage.md#retention), and none accepts `s3://`. A prototype that
-this tree does not hold yet writes and verifies descriptors, block objects, tails and links, and gave the measurements. It also has the read-back. Snapshots, the account index, expiry and
+this tree does not hold yet writes and verifies descriptors, block objects, tails, links and snapshots, and gave the measurements. The account index, expiry and
 all use by [nodes](#nodes) are only specified.
 
 **Problem.** The log grows by 2 TB a year and must be kept for seven. Each node archives in its own segment boundaries and infers safety from what its peers state about theirs, which is behind
@@ -94,6 +94,7 @@ Credentials come from the `AWS_*` variables. Without any, `object_store` asks th
 
 A writer archives the state after the last block of each snapshot interval, and a backup adds its source's latest one. A reader accepts any height. The chunks come first and the manifest last, so a listed snapshot is whole.
 A chunk is named by its index, its count of cells and its root, and is checked against the manifest, which the certified header commits to. An unchanged chunk, such as a full run of keys, is written once.
+The writer finds such chunks by reading them, which also repairs a damaged one and resumes after a kill.
 That makes a second backup cheap, but saves little from one day to the next: keys live for a day, and a busy ledger changes every chunk of accounts. By arithmetic, 40 million accounts and 62 million keys are 1.4 GB a day, or 7.5 bytes a transfer.
 
 A restore needs a snapshot, the blocks of its id window and those above. Expiry cuts at a snapshot's id window, and deletes the chunks that only expired manifests name.
@@ -116,7 +117,7 @@ Open: a tool without a ledger needs an account's slot to find its chunk. Slots n
 
 ## Nodes
 
-- **Read-back.** A node reads a permanent object whole, verifies its certificates, blocks and frame proofs, recomputes its id index, and compares the last hash with its own log. It checks the links likewise. It then records the name, and prunes only what it has
+- **Read-back.** A node reads a permanent object whole, verifies its certificates, blocks and frame proofs, recomputes its id index, and compares the last hash with its own log. It checks the links likewise, and `archive.json`, since an unmounted volume leaves a writable directory. It then records the name, and prunes only what it has
   recorded for every archive. That reads as many bytes as the log grows.
 - **Absence.** A receipt verifies from any object. An id is absent, or a history complete, only by objects that the node has recorded. A wiped node reads the few objects of an id's window whole when it is first asked. For a history it needs that day's blocks once.
 - **Segments** take the same spans and frames, with checksums, and sealing keeps the first certificate at or after each object's end, so that the overlap is usually empty.
