@@ -25,6 +25,7 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | The blocks that a recovery by release 0.3.0 or earlier replaced still verify. A disk or archive that missed that recovery, or a liar, can serve them or stop the cluster. Never start such a disk. | `crates/catchup/tests/catch_up/replaced_log.rs` |
+| A package that ran before a recovery can get `committed` for a retry of a replaced payment from a lying gateway, or from an old disk while no gateway answers. Look the id up instead. | `clients/tests/test_python_continuity.py` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
 | A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
 | A liar can spend the clock step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |
@@ -111,6 +112,7 @@ These are documented limits or costs of a fix, and have no expected failure.
 - With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
 - An `export`, or a new client with `min_height`, that has no checkpoint and reaches no quorum within 1 s gets what its node holds, which may be a replaced block.
+- A package's `ProofVerifier` that is given two contradicting recoveries follows the last.
 - After a rollback of every disk without `recover`, a package notices only while the log is shorter than its head.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
@@ -238,6 +240,13 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Also looser: the rate of nodes seven times slower is the mean of 8 seeds, a throttled sequencer may be skipped as `lossy`, and the key filter may take 13 bytes a key instead of 10.
 - The simulator runs the executor's stages in series. Seeded tests on real threads cover their overlap. Binaries with fault injection overlap less. No target without AVX2 was compiled.
 - `recover --without` ignores a liar's claim that it can vote, and nodes refuse their report to retired keys. Neither has a test.
+- A disk that missed a recovery of 0.3.0 or earlier was refused in 0.3.0, and is now an expected failure. The tests of such a log's locks, views and archives, and of a liar that serves it to a new client, are deleted.
+- Looser since incarnations: a new client that first hears a dropped change of most keys needs the recovery or its checkpoint, and a node that `recover` excluded loses its blocks even if it returns before the log resumes.
+- `recover` reports a sequencer's lock without its block, and no longer refuses it. `operator/recover_reports_hole_in_running_log` ends at "needs no recovery", before the check that it was written for.
+- No test covers a server URL with a password, or the fork that two finality certificates with opposite orders of view and height show.
+- That a denied account needs a round is tested only in Python. The spread of clients over the sequencers is tested only with `--isolated-clients`.
+- The catch-up tests of replaced logs store the fork or the proofs directly. No test has a forked verifier in a freshness round, or a node that restarts in a new incarnation while it writes to a closed pipe.
+- The random seeds run no recoveries. The expected failure of an epoch change beside a flood now fails in 1 of 400 variants, and CI skips that search.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
 - `connectors/package_confirms_replaced_payment` tolerates a wrong `committed` for 30 s.

@@ -3,6 +3,7 @@
 import itertools
 import select
 import socket
+import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -29,6 +30,7 @@ from mock_server import (
 from proof_builder import GENESIS, build_proof
 
 LONG_PAUSE_US, SHORT_PAUSE_US = 100_000_000, 3_000_000
+ROUND_LIFETIME_SECONDS = 5
 
 
 def append_after_pause(log, client, pause_us, block_count=1):
@@ -118,6 +120,30 @@ def test_new_client_confirms_no_replaced_receipt(start_server):
         gateway = start_server(get_reply=serve_receipt(log, lambda: proof), prove_freshness=prove_freshness)
         assert create_client(gateway).submit_operation(transfer, timeout=1).status is Status.PENDING
         assert create_client(gateway).look_up_outcomes([transfer], timeout=1)[0].status is Status.PENDING
+
+
+def start_client_before_recovery(start_server):
+    """Returns a client whose last round has expired, and a transfer whose replaced receipt its gateway serves."""
+    log, transfer = MockLog(1), create_transfer(1, 2, 3)
+    proof = build_next_proof(log, transfer)
+    client = create_client(serve_log(start_server, log, serve_receipt(log, lambda: proof)))
+    client.read_head()
+    log.restore_height(1)
+    time.sleep(ROUND_LIFETIME_SECONDS)
+    return client, transfer
+
+
+def test_running_client_looks_up_no_replaced_receipt(start_server):
+    client, transfer = start_client_before_recovery(start_server)
+    assert client.look_up_outcomes([transfer], timeout=1)[0].status is Status.PENDING
+
+
+@pytest.mark.xfail(
+    reason="known issue: only a client's first submission needs a round", raises=AssertionError, strict=True
+)
+def test_running_client_accepts_no_replaced_receipt_for_a_retry(start_server):
+    client, transfer = start_client_before_recovery(start_server)
+    assert client.submit_operation(transfer, timeout=1).status is Status.PENDING
 
 
 def test_stored_receipt_is_valid_and_renewed_only_if_its_block_survives(start_server):

@@ -109,7 +109,12 @@ fn verify_document(mut epochs: EpochChain, kind: ProofKind, text: &str) -> Resul
         return verify_proof(&epochs, kind, text, None);
     }
     let mut document = Fields::parse(text)?;
+    let known_incarnation = epochs.get_incarnation();
     epochs.merge_links(document.take_epoch_proofs()?).map_err(add_hint)?;
+    ensure!(
+        epochs.get_lineage().find_later_proofs(known_incarnation).is_ok(),
+        "the recovery in epoch_proofs contradicts the known one; pass the current checkpoint to choose between them"
+    );
     match kind {
         ProofKind::Receipt if document.has_field("results") => verify_submission(&epochs, document),
         _ => verify_object(&epochs, kind, document),
@@ -314,6 +319,27 @@ mod tests {
             build_unexecuted_block(cluster.genesis.get_header(), GENESIS_TIMESTAMP_US + 1, &[envelope]);
         let (header, certificate) = (*block.get_header(), Some(cluster.certify_header(block.get_header())));
         RangeReceipt::new(&block, 0..1, FinalityProof { header, descendants: Vec::new(), certificate })
+    }
+
+    #[test]
+    fn document_cannot_replace_the_known_recovery() {
+        let cluster = TestCluster::new(&[1, 1, 1, 1], 1, 2);
+        let (keys, receipt) = (TestKeys::new(&cluster), create_receipt(&cluster));
+        let initial = EpochChain::new(cluster.genesis.clone());
+        let [keeping, replacing] = [receipt.finality.header, *cluster.genesis.get_header()].map(|base| {
+            let mut chain = initial.clone();
+            chain
+                .append_link(keys.prove_recovery(&initial, base, Vec::new(), base.timestamp_us + 100))
+                .unwrap();
+            chain
+        });
+        let document = json!({
+            "receipt": const_hex::encode(encode_frame(&receipt)),
+            "epoch_proofs": const_hex::encode(encode_frame(&keeping.get_links(0))),
+        });
+        let verify_receipt = |epochs| verify_document(epochs, ProofKind::Receipt, &document.to_string());
+        verify_receipt(initial).unwrap();
+        assert!(verify_receipt(replacing).unwrap_err().to_string().contains("contradicts the known one"));
     }
 
     #[test]

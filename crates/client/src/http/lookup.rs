@@ -167,6 +167,10 @@ impl Client {
             let look_up = async {
                 readers.wait_for_server().await;
                 reader.ensure_started().await?;
+                if reader.is_fresh() {
+                    // A recovery may have replaced the block of a receipt since the last round.
+                    reader.confirm_committee().await?;
+                }
                 let step_reader = reader.with_timeout(LOOKUP_TIMEOUT.min((deadline - Instant::now()) / 2));
                 let result =
                     collector.ask_servers(&step_reader, self.min_height.unwrap_or(0), Candidates::All).await;
