@@ -25,7 +25,7 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | The blocks that a recovery by release 0.3.0 or earlier replaced still verify. A disk or archive that missed that recovery, or a liar, can serve them or stop the cluster. Never start such a disk. | `crates/catchup/tests/catch_up/replaced_log.rs` |
-| A package that ran before a recovery can get `committed` for a retry of a replaced payment from a lying gateway, or from an old disk while no gateway answers. Look the id up instead. | `clients/tests/test_python_continuity.py` |
+| A package that ran before a recovery can get `committed` for a retry of a replaced payment from a lying gateway, or from an old disk while no gateway answers. So can its lookup while it reaches no quorum. Create a new client. | `clients/tests/test_python_continuity.py` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
 | A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
 | A liar can spend the clock step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |

@@ -20,6 +20,9 @@ use crate::reader::Candidates;
 use crate::verifier::{Evidence, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
+/// It leaves time for a second server.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// How long a lookup waits for a silent server.
 pub(super) const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The proof of a block can hold hundreds of headers, but the reply for this many ids is far below its limit.
@@ -168,8 +171,9 @@ impl Client {
                 readers.wait_for_server().await;
                 reader.ensure_started().await?;
                 if reader.is_fresh() {
-                    // A recovery may have replaced the block of a receipt since the last round.
-                    reader.confirm_committee().await?;
+                    // A recovery may have replaced the block of a receipt since the last round. Without a quorum, a
+                    // receipt of the last confirmed incarnation still counts.
+                    reader.with_timeout(ROUND_TIMEOUT.min(self.timeout / 4)).confirm_committee().await.ok();
                 }
                 let step_reader = reader.with_timeout(LOOKUP_TIMEOUT.min((deadline - Instant::now()) / 2));
                 let result =
