@@ -101,6 +101,7 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - An id that only an observer holds stays `pending`, with `unavailable`, if that node sheds the query for the whole timeout.
 - Tools with `--url` may wait about 7 s for a name's silent first address. `cluster down` kills a gateway after 10 s, although its drain may take 20 s.
 - Submitters that share connections also share a sequencer's penalty for an unknown signer. One lookup failed, for no known reason, in [a run that killed every node twice](independent-check-of-the-stages.md).
+- `bench --trace` holds the whole trace in memory, also with `--trace-shard`. At 296,000 reads/s on one machine, the shared client's p99 was 17 to 88 ms against 15 to 30 before.
 - A long database lock can raise the sink's timeouts to 16 minutes.
 - Seen on real processes, and not traced: a status once said that the log had stopped while payments committed with syncs of 600 ms.
   A node that was paused during a state sync and a restore repeated the sync every second.
@@ -146,12 +147,18 @@ All but the last two need a new message, format or ledger rule.
 | Reads' p99: 0.6 times that of 0.3.0 | 0.74 in one site, 0.69 in four | Packages' reads and reads with a minimum height do not choose their server by its delay. The cost of signed rounds is not measured. |
 | A paused leader: slowest payment 200 ms | 362, 199.7, 118. Before the last fix: 259, 231, 214. | Met by one median, without margin. |
 | 301 verifiers: 0.5 times the p99 of 0.3.0 | 0.85 | Not worked on |
-| Overload no worse than 0.3.0; less code for reputation and routing | The median rate is 0.91, 0.99 and 0.88 times in three series on noisy hosts, so a regression is not excluded. The code grew by about 400 lines. | The share of the highest rate and a small submitter's p99 were not compared on separate machines. |
-| A national rail; catch-up time and disk growth with 0.4.0 | Not measured | |
+| A national rail: p99 200 ms for 10 minutes | 243. Runs of 20 s had 111, 250 and 132. | Seconds with a handover have 230 to 290, and the others 120 to 190 ([journal](national-rail.md)). |
+| The same with uniform accounts; with a connection for each submitter; with 300,000 reads/s | 253, 285; 196, 242 with 0.07 and 0.19 sent again; 233 | Not isolated |
+| A flood of lookups leaves the payments' limits intact | p99 676, and nearly all lookups fail | Each lookup is a query of its own, and its repeats have no budget. |
+| A third of the stake restarts at 250,000/s: slowest payment 5 s | 5.9 s, and p99 over 500 ms for 8 s | Catch-up competes with live blocks. The other faults at that rate were not run, but a paused leader met its limits. |
+| 1,400,000/s; 1,200,000/s with keys; 200,000/s with a signature each | 1,078,000; 745,000; 184,000 | [national-rail.md](national-rail.md) |
+| An operation with a key takes 1.7 times as long as one without | 1.4 times the same operation, but 2.2 times the benchmark's linked payments, at 100 million keys | [staged-execution.md](staged-execution.md). The lower load of the filter takes 5.9 to 8.4 GB at 720 million keys (calculated). |
+| The full state; catch-up time and disk growth with 0.4.0; a small submitter in overload | Not measured | |
+| Less code for reputation and routing; `crates/client` a fifth smaller than in 0.3.0 | About 400 lines more; 0.7% smaller without tests | The shared verifier replaced three, but the submitters and recoveries added as much ([journal](one-client-verifier.md)). |
+| At most four known issues about recoveries | Seven | [recover-command.md](recover-command.md) |
 | p99 280 ms with blocks every 200 ms | 262, 260, 355 against 251, 252, 257, on a noisy host | Met by the median only |
-| Overload at 1.5 times the rate of 4fc387a | 1.38 to 1.47 in runs of 20 s, batched and with single signatures | One block is built at a time, and a sequencer on a slow machine trails the log. |
 | Overload: 0.05 copies, nobody listed, recovery from a pause in 10 s | Batched 0.137, 0.039, 0.106; one of six runs listed a sequencer as slow; one of three pauses had not recovered after 11 s | Not isolated. `3e7f5c7` met all three on other hosts, at other rates. The hosts were noisy, but the backlog that a stalled origin now collects also doubles or triples the copies after a simulated pause. Compare with `ef3ff86` on one set of hosts. |
-| A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | As in the two rows above. The pipeline alone takes about 170 ms with full blocks. |
+| A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | The pipeline alone takes about 170 ms with full blocks. |
 | One liar: p99 within 1.5 times the healthy one | Floods of peers 62 to 120, floods of batches 100 to 155, false credit 47, 274, 231; single runs of seven other faults 99 to 157 | Floods cost honest sequencers processor time. False credit is never listed, so each client must learn it alone, and noisy hosts probably move new clients to the liar. |
 | One liar: slowest payment 1 s | 1,090 ms once with a delay of 100 ms | Not traced. |
 | One liar with a signer's key, simulated | p99 0.6 s before the longer terms; slowest 1.07 to 1.24 s in searches | Verifiers cannot tell it from the last honest sequencer, so it keeps its terms and can claim the longer ones. |

@@ -1,6 +1,6 @@
 # Sending a block's body before its execution
 
-**Status: built in one form, measured without a clear gain, and removed.** Commit `df8e8fc6` holds it.
+**Status: built in one form, measured without a gain, and removed.** Commit `df8e8fc6` holds it.
 
 ## The problem
 
@@ -35,5 +35,5 @@ With 4 verifiers on one machine at 400,000/s, p50 was 33.1 against 33.4, in one 
 Neither option can save more than the leader's build. Once the windows were large enough, that took **3 ms of a typical payment's 94** at the national rate. So the latency
 does not pay for 34 more packets a block and a second way to deliver one.
 
-The overload is not settled. Its builds take 16 to 19 ms, and the early body was ahead in both pairs, but those runs reached a fifth of the rate of calm machines.
-If the highest rate needs another tenth, measure that commit again on calm hosts.
+The overload looked better in those runs, so it was repeated on calm hosts: 924 and 898 thousand/s with the early body, against 949 and 910 without. It saved 5 to 8 ms of a loop of about 170,
+and gained no rate.
