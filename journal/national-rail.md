@@ -11,6 +11,7 @@ Each series had new virtual machines. Their processors were Zen 3 (no AVX-512), 
 2. After each step: where has the limit moved, and why do views end under load?
 3. Does the load hold for 10 minutes, with snapshots and a growing state, and do the nodes agree afterwards?
 4. At the end: how do the load, its variants, the overloads and 25,000/s compare with the release, and what do faults cost at this rate?
+5. How does one machine of 32 cores compare with Jolteon now? It needs a machine that runs nothing else.
 
 ## The steps
 
@@ -44,3 +45,90 @@ Thousands of final transfers a second, in alternating runs.
 
 01972880 had lost 10 to 24% against the release, which [latency-at-full-size.md](latency-at-full-size.md#costs) could not decide. It handled twice as many consensus inputs and 30% more packets,
 and an `Attest` took 10 instead of under 4. On hosts that withheld half of two or more sequencers' cores, 3c671332 with the changes to cutting fell to 90 and 193. That series had no run of the release.
+
+## The result
+
+f02ed733 alternating with the release, on Zen 4. A run measures 20 s after a warm-up of 10 s; in the first 2 s after the step from no load, a second's p99 reaches 1,540.
+The submitters share the connections of their four processes, unless a row says otherwise. The share sent again includes the warm-up.
+
+| Load | p50 | p99 | p99.9 | Sent again | Reads' p99 |
+| --- | --- | --- | --- | --- | --- |
+| Required | | 200 | 500 | 0.05 | 200 |
+| **10 minutes, d14beb77** | 127 | **243** | 296 | 0.018 | 134 |
+| Sequencers of 8 cores | 92, 116, 98 | 111, 250, 132 | 123, 289, 153 | 0.022, 0.023, 0.020 | 54, 79, 60 |
+| The release | 159, 213, 169 | 285, 543, 398 | 335, 677, 479 | 0.006, 0.136, 0.009 | 127, 153, 133 |
+| Sequencers of 4 cores, on other machines | 121, 125, 130 | 230, 250, 322 | 483, 293, 397 | 0.048, 0.023, 0.034 | 116, 167, 110 |
+| The release | 576, 562, 604 | 1,440; 1,391; 1,500 | 3,295; 3,084; 4,008 | 1.13, 1.10, 0.99 | 364, 383, 292 |
+| Two submitters send 80% | 91, 87 | 167, 134 | 229, 242 | 0.020, 0.020 | 221, 66 |
+| The small submitters in those runs | 87, 88 | 148, 116 | 228, 227 | | |
+| Uniform accounts | 117, 135 | 253, 285 | 289, 361 | 0.032, 0.028 | 120, 338 |
+| Each submitter has its own connections | 138, 143 | 196, 242 | 290, 304 | 0.074, 0.191 | 105, 104 |
+| 300,000 reads/s | 112 | 233 | 306 | 0.018 | 375 |
+| 100,000 lookups/s, nearly all of which failed or were never sent | 182 | 676 | 1,097 | 0.073 | 676 |
+
+After the 10 minutes all 35 nodes had the same block and state root, and `audit --replay` passed on 152 million entries in 388 s. No transfer was unresolved, and no read failed.
+An earlier run of 10 minutes on Zen 5, before "Let a new leader clear an inherited lag before it is reported", had 100 / 391 / 800, with chains of short terms. After it all 35 nodes agreed, and
+`audit --replay` passed on 150 million entries in 231 s. A node peaked at 3.9 GiB and `bench` at 196 MiB. A snapshot began every 40 s, and took up to 39.
+
+| Overload in one site, thousands a second | f02ed733 | The release | Required | The limit |
+| --- | --- | --- | --- | --- |
+| 400 submitters | 1,026; 1,127; 1,078 | 872, 885, 925 | 1,400 | 1,860 |
+| With keys | 745, 679, 825 | 466, 485, 602 | 1,200 | 1,380 |
+| A signature on each transfer | 184, 164, 187 | 113, 100, 115 | 200 | 380 |
+
+The limit is the rate at which a verifier's 4 cores would be full at today's cost: in the third runs, 2.74, 2.79 and 2.29 were busy while the median second had 1,273, 966 and 220.
+
+At 25,000/s, against 01972880: in one site p50 is 18.0, 18.2, 17.6 against 18.7, 19.3, 19.0, and p99 25.5, 25.5, 25.0 against 31.0, 29.4, 27.4. Across four sites p50 is 77, 80, 79 against 75, 79, 77,
+and p99 103, 135, 114 against 111, 123, 207.
+
+### Faults at 250,000/s
+
+One run each. Afterwards the nodes agreed, and `audit --replay` passed.
+
+| Fault of 4 s | Longest gap | Slowest payment | The p99 of each second, from the fault |
+| --- | --- | --- | --- |
+| The leader is paused | 314 | 671 | 586, 152, 332, 229, 221, 178 |
+| A third of the stake is killed | 560 | 5,939 | 557; 1,278; 1,712; 1,589; then, from the restart, 5,603; 4,686; 4,260; 1,004; 1,057; 1,044; 623; 528; 301 |
+
+## Where the time goes
+
+The first two columns are the third pair of alternating runs with 8 cores.
+
+| | The release | f02ed733 | 10 minutes, d14beb77 |
+| --- | --- | --- | --- |
+| p50 / p99 | 169 / 398 | 98 / 132 | 127 / 243 |
+| Times the limit of 72 / 79 | 2.4 / 5.0 | 1.4 / 1.7 | 1.8 / 3.1 |
+| The typical payment (the slowest 1%): sending | 108 (119) | 74 (98) | 85 (113) |
+| Computing | 42 (83) | 13 (24) | 25 (72) |
+| On disk | 4 (3) | 3 (4) | 6 (8) |
+| Waiting for a block | 11 (208) | 4 (5) | 5 (56) |
+| Waiting in the client and the origin | 6 (57) | 4 (10) | 6 (15) |
+| A sequencer: busy cores of 8; thousand packets/s | 3.8; 72 | 3.0; 20 | 3.1; 16 |
+| A verifier: busy cores of 4; threads that wait for a core | 2.1; 2.2 | 2.5; 3.1 | 2.5; 3.9 |
+
+The limit is counted, not measured: four hops between sites (to the leader, the block, `Attest`, `Commit`) take 60, three within a site 3.5, and two syncs 2. A block is cut about every 8, which adds 4,
+or 8 at p99. A block of 2,400 transfers costs a verifier 7 of processor time, which is 2.6 on its 4 cores and the leader's 8 together, and twice that in a payroll burst.
+
+From the proposal of the last 1,020 blocks of the 10 minutes:
+
+| Phase | 50% / 90% / the last verifier | The step: the first 90% (the last verifier) |
+| --- | --- | --- |
+| Has the block | 21 / 24 / 31 | Waiting 18 (25) |
+| Has executed it | 28 / 45 / 74 | Computing, or waiting for a core, 9 (41) |
+| Has sent `Attest` | 30 / 50 / 88 | Disk 1.9 (10), sending 0.4 (2.7) |
+| Has the lock | 60 / 70 / 93 | Waiting 30 (13) |
+| Has sent `Commit` | 61 / 74 / 102 | Disk 1.1 (7), sending 0.4 (3.1) |
+
+Five verifiers were last in 83% of the blocks. They had no more work than the others, but each step took them 4 to 8 times as long, and hosts withheld up to 1.6 cores. Three of them are among the seven largest stakes, so the quorum waits for slow machines.
+
+## What stands in the way
+
+- **Handovers set the p99.** In the 10 minutes, 57% of the slowest 1% were in a term's first block and 74% were copied. They waited 46 for the handover, and that block is several times larger: the build took 23,
+  dissemination 38 and the verifiers' execution 39. The run had 118 views where terms of 40 s give 15, although no sequencer lost over 0.8 cores on average; why they ended was not recorded.
+  The short runs without a new view had a p99 of 111 and 132.
+- **Verifiers work in bursts on few cores.** Their execution takes 6 to 16 for 7 of processor time, because more threads are runnable than there are cores. Signatures are the largest part: 73,000 envelopes/s.
+  Each decoding of a block's shards also has a fixed cost, `eval_poly`, which is a third of the `bulk` thread.
+- **About 2% of the transfers are sent again in every run**, also without a new view. That equals the payroll's share, so its bursts are probably copied once.
+- **In overload no machine is full.** A typical block waits 20 to 32 for its parent's build, is built in 16 to 19, and with batches is executed in 47 to 53 on verifiers that also decode, compress and index.
+  Sending the body before the leader has executed it saved 5 to 8 and gave no rate: 924 and 898 against 949 and 910 ([order-first.md](order-first.md)).
+- **Lookups are not batched, and their repeats have no budget**, unlike balance reads. In a flood a verifier spent 0.7 cores on them, and shed queries that the clients sent again.
