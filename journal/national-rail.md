@@ -124,7 +124,9 @@ Five verifiers were last in 83% of the blocks. They had no more work than the ot
 ## What stands in the way
 
 - **Handovers set the p99.** In the 10 minutes, 57% of the slowest 1% were in a term's first block and 74% were copied. They waited 46 for the handover, and that block is several times larger: the build took 23,
-  dissemination 38 and the verifiers' execution 39. The run had 118 views where terms of 40 s give 15, although no sequencer lost over 0.8 cores on average; why they ended was not recorded.
+  dissemination 38 and the verifiers' execution 39. The run had 118 views where terms of 40 s give 15, although no sequencer lost over 0.8 cores on average.
+  No log says why they ended, but the counters point to rotation requests: one is enough to end a long term, and six verifiers sent 2.5 to 5.7 kB of them where most sent 0.4 to 0.7.
+  No sequencer was skipped, and overdue reports took 23 kB. In the earlier run they took 1,640 kB, and a temporary log line showed 51 terms ended by them, 32 by requests and 4 by yielding.
   The short runs without a new view had a p99 of 111 and 132.
 - **Verifiers work in bursts on few cores.** Their execution takes 6 to 16 for 7 of processor time, because more threads are runnable than there are cores. Signatures are the largest part: 73,000 envelopes/s.
   Each decoding of a block's shards also has a fixed cost, `eval_poly`, which is a third of the `bulk` thread.
@@ -132,3 +134,16 @@ Five verifiers were last in 83% of the blocks. They had no more work than the ot
 - **In overload no machine is full.** A typical block waits 20 to 32 for its parent's build, is built in 16 to 19, and with batches is executed in 47 to 53 on verifiers that also decode, compress and index.
   Sending the body before the leader has executed it saved 5 to 8 and gave no rate: 924 and 898 against 949 and 910 ([order-first.md](order-first.md)).
 - **Lookups are not batched, and their repeats have no budget**, unlike balance reads. In a flood a verifier spent 0.7 cores on them, and shed queries that the clients sent again.
+
+## Against Jolteon
+
+One virtual machine of 32 Zen 4 cores with 31 validators, and 400 submitters for attestlog. [peers.md](peers.md) has the method. The host withheld 5 to 11 cores during attestlog's runs, so 35 nodes had about 22 cores.
+That was not recorded for Jolteon. Cells are p50 / p99 of single runs.
+
+| Offered | d14beb77 | The release | Jolteon |
+| --- | --- | --- | --- |
+| 25,000/s | 53 / 88, 98 / 227 | 102 / 186 | Batches of 25: 36 / 53, 50 / 88. Of 10: 44 / 90 |
+| 300,000/s | 1,776 / 6,689 and 2,263 / 9,069, with 238,000/s final | 1,003 / 4,342, with 273,000/s | Batches of 50: 65 / 412, 65 / 355. Of 100: 154 / 569 |
+
+Jolteon's p99 is lower at both rates. The machine is full: every verifier checks each signature, executes, compresses and syncs, and 400 submitters at 25,000/s send 1.9 transfers a signature.
+The better results in peers.md had 8 submitters and a calm machine. With less than a core for each node, the release finalized 15% more than d14beb77 in one run, so a regression there is not excluded.
