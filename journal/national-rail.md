@@ -125,7 +125,7 @@ Five verifiers were last in 83% of the blocks. They had no more work than the ot
 
 - **Handovers set the p99.** In the 10 minutes, 57% of the slowest 1% were in a term's first block and 74% were copied. They waited 46 for the handover, and that block is several times larger: the build took 23,
   dissemination 38 and the verifiers' execution 39. The run had 118 views where terms of 40 s give 15, although no sequencer lost over 0.8 cores on average.
-  No log says why they ended, but the counters point to rotation requests: one is enough to end a long term, and six verifiers sent 2.5 to 5.7 kB of them where most sent 0.4 to 0.7.
+  No log says why they ended, but the counters point to rotation requests: one is enough to end a long term, and seven verifiers sent 2.5 to 5.7 kB of them where most sent 0.4 to 0.7.
   No sequencer was skipped, and overdue reports took 23 kB. In the earlier run they took 1,640 kB, and a temporary log line showed 51 terms ended by them, 32 by requests and 4 by yielding.
   The short runs without a new view had a p99 of 111 and 132.
 - **Verifiers work in bursts on few cores.** Their execution takes 6 to 16 for 7 of processor time, because more threads are runnable than there are cores. Signatures are the largest part: 73,000 envelopes/s.
