@@ -147,11 +147,14 @@ All but the last two need a new message, format or ledger rule.
 | Reads' p99: 0.6 times that of 0.3.0 | 0.74 in one site, 0.69 in four | Packages' reads and reads with a minimum height do not choose their server by its delay. The cost of signed rounds is not measured. |
 | A paused leader: slowest payment 200 ms | 362, 199.7, 118. Before the last fix: 259, 231, 214. | Met by one median, without margin. |
 | 301 verifiers: 0.5 times the p99 of 0.3.0 | 0.85 | Not worked on |
-| A national rail: p99 200 ms for 10 minutes | 243. Runs of 20 s had 111, 250 and 132. | Seconds with a handover have 230 to 290, and the others 120 to 190 ([journal](national-rail.md)). |
+| A national rail: p99 200 ms for 10 minutes | 243. Runs of 20 s had 111, 250 and 132. | Seconds with a handover have 230 to 290, and the others 120 to 190. It had 118 views instead of 15, probably because one verifier's request ends a long term ([journal](national-rail.md)). |
 | The same with uniform accounts; with a connection for each submitter; with 300,000 reads/s | 253, 285; 196, 242 with 0.07 and 0.19 sent again; 233 | Not isolated |
 | A flood of lookups leaves the payments' limits intact | p99 676, and nearly all lookups fail | Each lookup is a query of its own, and its repeats have no budget. |
 | A third of the stake restarts at 250,000/s: slowest payment 5 s | 5.9 s, and p99 over 500 ms for 8 s | Catch-up competes with live blocks. The other faults at that rate were not run, but a paused leader met its limits. |
 | 1,400,000/s; 1,200,000/s with keys; 200,000/s with a signature each | 1,078,000; 745,000; 184,000 | [national-rail.md](national-rail.md) |
+| 1.7 times the rate on 12 cores as on 4 | 1.49 | The load generator was probably the limit on 12 cores. The thread that seals segments was 80% busy. |
+| A lower p99 than Jolteon with 400 submitters on one machine | 68 against 38 at 25,000/s, and 332 against 238 at 300,000/s | 35 nodes fill 32 cores. |
+| No slower than 0.3.0 with under one core for each node | p50 181 against 116, and p99 332 against 248, at 300,000/s on one machine | A regression, whose cause is not isolated. The mesh's votes and the stages both cost processor time. |
 | An operation with a key takes 1.7 times as long as one without | 1.4 times the same operation, but 2.2 times the benchmark's linked payments, at 100 million keys | [staged-execution.md](staged-execution.md). The lower load of the filter takes 5.9 to 8.4 GB at 720 million keys (calculated). |
 | The full state; catch-up time and disk growth with 0.4.0; a small submitter in overload | Not measured | |
 | Less code for reputation and routing; `crates/client` a fifth smaller than in 0.3.0 | About 400 lines more; 0.7% smaller without tests | The shared verifier replaced three, but the submitters and recoveries added as much ([journal](one-client-verifier.md)). |
