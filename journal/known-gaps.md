@@ -270,7 +270,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batches were partial. The large model checks passed at `fa96976b`, and the signing rules have not changed since.
 - The expected failures `stress/k45_repeated_block_replies_stop_slow_network` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
-- Of the last 8,400 fresh seeds two failed, both like known issues: one after an equivocation, and 71005651 with blocks of 4 entries and an id window of 2 s.
+- The last 1,500 fresh seeds, and 300 with epochs, passed. Of the 8,400 before them two failed, both like known issues: one after an equivocation, and 71005651 with blocks of 4 entries and an id window of 2 s.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
 
 ## Not built
