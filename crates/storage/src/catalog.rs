@@ -32,7 +32,7 @@ impl HeldRange {
         self.first_height..=self.last_height
     }
 
-    pub(crate) fn from_header(header: &Header) -> Self {
+    pub fn from_header(header: &Header) -> Self {
         Self {
             first_height: header.height,
             last_height: header.height,
@@ -44,7 +44,7 @@ impl HeldRange {
     }
 
     /// Moves the end of this range to the end of `later`.
-    pub(crate) fn extend_to(&mut self, later: &Self) {
+    pub fn extend_to(&mut self, later: &Self) {
         self.last_height = later.last_height;
         self.end_position = later.end_position;
         self.last_timestamp_us = later.last_timestamp_us;
@@ -57,8 +57,13 @@ impl HeldRange {
     }
 
     pub(crate) fn format_file_name(&self) -> String {
+        format!("{}{SEGMENT_SUFFIX}", self.format_fields())
+    }
+
+    /// Returns the six fields as part of a file name.
+    pub fn format_fields(&self) -> String {
         format!(
-            "{:012}-{:012}-{}-{}-{}-{}{SEGMENT_SUFFIX}",
+            "{:012}-{:012}-{}-{}-{}-{}",
             self.first_height,
             self.last_height,
             self.first_position,
@@ -69,7 +74,12 @@ impl HeldRange {
     }
 
     pub(crate) fn parse_file_name(name: &str) -> Option<Self> {
-        let mut fields = name.strip_suffix(SEGMENT_SUFFIX)?.split('-').map(str::parse::<u64>);
+        Self::parse_fields(name.strip_suffix(SEGMENT_SUFFIX)?)
+    }
+
+    /// The inverse of [`Self::format_fields`].
+    pub fn parse_fields(text: &str) -> Option<Self> {
+        let mut fields = text.split('-').map(str::parse::<u64>);
         let mut take_field = || fields.next()?.ok().filter(|value| *value < u64::MAX);
         let range = Self {
             first_height: take_field()?,
@@ -81,7 +91,7 @@ impl HeldRange {
         };
         let is_ordered = (1..=range.last_height).contains(&range.first_height)
             && range.first_position <= range.end_position;
-        (is_ordered && range.format_file_name() == name).then_some(range)
+        (is_ordered && range.format_fields() == text).then_some(range)
     }
 }
 

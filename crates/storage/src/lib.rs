@@ -27,6 +27,15 @@ mod snapshot;
 mod store;
 mod version;
 
+/// The encodings that segments share with the objects of an archive.
+pub mod codec {
+    pub use crate::segment::entry_frame::{EntryFrame, EntryFrameEncoder, MAX_FRAME_ENTRIES};
+    pub use crate::segment::envelopes::{BlockAssembler, Envelopes};
+    pub use crate::segment::frame::FrameHeaders;
+    pub use crate::segment::id_index::{IdIndex, IdIndexBuilder, IndexKey, MAX_ENTRY_COUNT};
+    pub use crate::segment::writer::is_certificate_due;
+}
+
 pub use archive::{open_archive, open_archive_on, read_recovered_state};
 pub use backup::{BackupSummary, Completeness, copy_log, create_backup};
 pub use cache::Cache;

@@ -25,7 +25,7 @@ pub(super) struct Frame {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct SegmentFooter {
     pub frames: Vec<Frame>,
-    pub id_index: IdIndex,
+    pub id_index: IdIndex<Section>,
 }
 
 impl Footer for SegmentFooter {
@@ -124,7 +124,8 @@ impl SegmentFile {
 
     /// Returns the log positions of the entries that may have `id`.
     pub fn find_candidates(&self, id: &TransferId) -> Result<impl Iterator<Item = u64>> {
-        let offsets = self.footer.id_index.find_candidates(id.as_bytes(), &self.reader);
+        let offsets =
+            self.footer.id_index.find_candidates(id.as_bytes(), |page| self.reader.read_section(page));
         Ok(offsets
             .map_err(name_heights(self.range))?
             .into_iter()

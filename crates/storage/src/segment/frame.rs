@@ -4,7 +4,7 @@
 use std::cell::RefCell;
 use std::io;
 
-use attestlog_types::{Certificate, EncodedBlock, Hash, Header, HeaderOptions};
+use attestlog_types::{Certificate, Hash, Header, HeaderOptions};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::{CParameter, ParamSwitch};
@@ -117,23 +117,19 @@ struct HeaderPatch {
     options: HeaderOptions,
 }
 
-pub(crate) struct FrameHeaders {
+pub struct FrameHeaders {
     /// Consecutive, and at least one.
     pub headers: Vec<Header>,
     certificates: Vec<Certificate>,
 }
 
 impl FrameHeaders {
-    /// `blocks` is not empty, and each block follows from the one before it.
-    pub(super) fn encode(blocks: &[EncodedBlock], certificates: &[Certificate]) -> Vec<u8> {
-        let deltas: Vec<_> = blocks
-            .windows(2)
-            .map(|pair| HeaderDelta::new(pair[0].get_header(), pair[1].get_header()))
-            .collect();
-        let mut bytes = encode_value(&(blocks[0].get_header(), deltas, certificates));
-        for pair in blocks.windows(2) {
-            let (header @ Header { height, version, .. }, parent) =
-                (*pair[1].get_header(), pair[0].get_header());
+    /// `headers` is not empty, and each follows from the one before it.
+    pub fn encode(headers: &[Header], certificates: &[Certificate]) -> Vec<u8> {
+        let deltas = Vec::from_iter(headers.windows(2).map(|pair| HeaderDelta::new(&pair[0], &pair[1])));
+        let mut bytes = encode_value(&(headers[0], deltas, certificates));
+        for pair in headers.windows(2) {
+            let (header @ Header { height, version, .. }, parent) = (pair[1], &pair[0]);
             if version != parent.version || header.get_options() != HeaderOptions::default() {
                 bytes.extend(encode_value(&HeaderPatch { height, version, options: header.get_options() }));
             }
@@ -141,7 +137,7 @@ impl FrameHeaders {
         compress_bytes(&bytes)
     }
 
-    pub(super) fn decode(section: &[u8]) -> io::Result<Self> {
+    pub fn decode(section: &[u8]) -> io::Result<Self> {
         let bytes = decompress_bytes(section, MAX_HEADER_SECTION_BYTES)?;
         let input = &mut &bytes[..];
         let (mut header, deltas, certificates) = <(Header, Vec<HeaderDelta>, _)>::deserialize(input)?;

@@ -6,37 +6,34 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip::SipHasher13;
 
-use crate::container::{ContainerReader, ContainerWriter, Section};
-use crate::error::Result;
-
 const ITEM_BYTES: usize = 7;
 const OFFSET_BITS: u32 = 24;
 const ITEMS_PER_PAGE: usize = 1024;
 /// The most entries that a segment can hold.
-pub(crate) const MAX_ENTRY_COUNT: u64 = 1 << OFFSET_BITS;
+pub const MAX_ENTRY_COUNT: u64 = 1 << OFFSET_BITS;
 
-/// Clients choose ids, so the key is secret: otherwise they could make thousands of ids collide.
-pub(crate) type IndexKey = [u64; 2];
+/// Clients choose ids, so they must not know the key by then: otherwise they could make thousands of ids collide.
+pub type IndexKey = [u64; 2];
 
 fn hash_id(key: IndexKey, id: &[u8; 16]) -> u32 {
     SipHasher13::new_with_keys(key[0], key[1]).hash(id) as u32
 }
 
-/// The part of the index that the segment's footer holds.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct IdIndex {
+/// The part of the index that the segment's footer holds. `S` locates a page.
+#[derive(BorshSerialize, BorshDeserialize, PartialEq, Eq)]
+pub struct IdIndex<S> {
     key: IndexKey,
-    pages: Vec<Page>,
+    pages: Vec<Page<S>>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Page {
+#[derive(BorshSerialize, BorshDeserialize, PartialEq, Eq)]
+struct Page<S> {
     first_hash: u32,
     last_hash: u32,
-    section: Section,
+    section: S,
 }
 
-pub(super) struct IdIndexBuilder {
+pub struct IdIndexBuilder {
     key: IndexKey,
     /// The items by the highest byte of their hash, so that each sort fits the cache.
     partitions: Vec<Vec<u64>>,
@@ -53,7 +50,10 @@ impl IdIndexBuilder {
         self.partitions[hash as usize >> 24].push(u64::from(hash) << OFFSET_BITS | entry_offset);
     }
 
-    pub fn write_pages(self, writer: &mut ContainerWriter) -> Result<IdIndex> {
+    pub fn write_pages<S, E>(
+        self,
+        mut write_page: impl FnMut(&[u8]) -> Result<S, E>,
+    ) -> Result<IdIndex<S>, E> {
         let mut sorted_items = self.partitions.into_iter().flat_map(|mut items| {
             radsort::sort_by_key(&mut items, |item| (item >> OFFSET_BITS) as u32);
             items
@@ -67,21 +67,25 @@ impl IdIndexBuilder {
             pages.push(Page {
                 first_hash: (items[0] >> OFFSET_BITS) as u32,
                 last_hash: (items[items.len() - 1] >> OFFSET_BITS) as u32,
-                section: writer.append_section(&bytes)?,
+                section: write_page(&bytes)?,
             });
         }
         Ok(IdIndex { key: self.key, pages })
     }
 }
 
-impl IdIndex {
+impl<S: Copy> IdIndex<S> {
     /// Returns the offsets of the entries that may have `id`.
-    pub fn find_candidates(&self, id: &[u8; 16], reader: &ContainerReader) -> Result<Vec<u64>> {
+    pub fn find_candidates<P: AsRef<[u8]>, E>(
+        &self,
+        id: &[u8; 16],
+        read_page: impl Fn(S) -> Result<P, E>,
+    ) -> Result<Vec<u64>, E> {
         let hash = hash_id(self.key, id);
         let first_page = self.pages.partition_point(|page| page.last_hash < hash);
         let mut entry_offsets = Vec::new();
         for page in self.pages[first_page..].iter().take_while(|page| page.first_hash <= hash) {
-            for item in reader.read_section(page.section)?.as_chunks::<ITEM_BYTES>().0 {
+            for item in read_page(page.section)?.as_ref().as_chunks::<ITEM_BYTES>().0 {
                 if item[3..] == hash.to_le_bytes() {
                     entry_offsets.push(u32::from_le_bytes([item[0], item[1], item[2], 0]).into());
                 }
@@ -90,7 +94,7 @@ impl IdIndex {
         Ok(entry_offsets)
     }
 
-    pub fn get_sections(&self) -> impl Iterator<Item = Section> {
+    pub fn get_sections(&self) -> impl Iterator<Item = S> {
         self.pages.iter().map(|page| page.section)
     }
 }

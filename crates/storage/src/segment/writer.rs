@@ -20,6 +20,14 @@ use crate::file_system::Directory;
 const CERTIFICATE_INTERVAL_US: u64 = 1_000_000;
 const CERTIFICATE_INTERVAL_BLOCKS: u64 = 256;
 
+/// Returns whether to keep the certificate of `header`, given the last block whose certificate was kept.
+pub fn is_certificate_due(header: &Header, last_certified: &Header) -> bool {
+    // Only its own certificate proves a boundary, and the next epoch's certificates prove no earlier block.
+    header.is_boundary()
+        || header.timestamp_us - last_certified.timestamp_us >= CERTIFICATE_INTERVAL_US
+        || header.height - last_certified.height >= CERTIFICATE_INTERVAL_BLOCKS
+}
+
 /// Starts a new segment at each gap in the heights. Dropping it discards the open segment.
 pub(crate) struct SegmentWriter {
     directory: Directory,
@@ -125,11 +133,7 @@ impl SegmentBuilder {
     }
 
     fn add_certificate(&mut self, header: &Header, certificate: Certificate) {
-        // Only its own certificate proves a boundary, and the next epoch's certificates prove no earlier block.
-        if header.is_boundary()
-            || header.timestamp_us - self.last_certified.timestamp_us >= CERTIFICATE_INTERVAL_US
-            || header.height - self.last_certified.height >= CERTIFICATE_INTERVAL_BLOCKS
-        {
+        if is_certificate_due(header, &self.last_certified) {
             self.certificates.push(certificate);
             (self.last_certified, self.skipped_certificate) = (*header, None);
         } else {
@@ -141,7 +145,8 @@ impl SegmentBuilder {
         let blocks = std::mem::take(&mut self.blocks);
         let mut range = HeldRange::from_header(blocks[0].get_header());
         range.extend_to(&self.range);
-        let headers = self.file.append_section(&FrameHeaders::encode(&blocks, &self.certificates))?;
+        let headers = Vec::from_iter(blocks.iter().map(|block| *block.get_header()));
+        let headers = self.file.append_section(&FrameHeaders::encode(&headers, &self.certificates))?;
         let mut entry_offset = range.first_position - self.range.first_position;
         let bodies = self.body_encoder.encode_bodies(&blocks, |envelope| {
             for (operation, result) in envelope.operations.iter().zip(envelope.results) {
@@ -163,7 +168,7 @@ impl SegmentBuilder {
         self.certificates
             .extend(self.skipped_certificate.take().filter(|last| last.vote.height >= first_open_height));
         self.write_frame()?;
-        let id_index = self.id_index.write_pages(&mut self.file)?;
+        let id_index = self.id_index.write_pages(|page| self.file.append_section(page))?;
         self.file.commit(&self.range.format_file_name(), &SegmentFooter { frames: self.frames, id_index })?;
         Ok(self.range)
     }

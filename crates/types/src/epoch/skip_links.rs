@@ -71,13 +71,20 @@ impl HeaderPath {
         let mut path = Self { header: last_header, descendants: Vec::new() };
         while path.header.height > height && !path.is_full() {
             let header = path.header;
-            let skip_height =
-                header.skip_hash.and(find_skip_height(header.height)).filter(|it| *it >= height);
             path.descendants.push(header);
-            path.header = read_header(skip_height.unwrap_or(header.height - 1))?;
+            let next_height =
+                header.skip_hash.map_or(header.height - 1, |_| get_next_height(header.height, height));
+            path.header = read_header(next_height)?;
         }
         path.descendants.reverse();
         Ok(path)
+    }
+
+    /// Returns the heights that [`Self::collect`] reads, in descending order, if no header lacks its skip link. A caller
+    /// with a slow source can read them all at once.
+    pub fn list_heights(height: u64, last_height: u64) -> Vec<u64> {
+        let find_next = |current: &u64| (*current > height).then(|| get_next_height(*current, height));
+        std::iter::successors(find_next(&last_height), find_next).collect()
     }
 
     pub fn is_full(&self) -> bool {
@@ -117,6 +124,11 @@ impl EpochChain {
         }
         Ok(FinalityProof { header, descendants, certificate: Some(proof.certificate.clone()) })
     }
+}
+
+/// Returns the lowest height from `min_height` on that a header at `height` links to.
+fn get_next_height(height: u64, min_height: u64) -> u64 {
+    find_skip_height(height).filter(|skip_height| *skip_height >= min_height).unwrap_or(height - 1)
 }
 
 /// Returns the height that the `skip_hash` of a header at `height` names.
