@@ -1,0 +1,76 @@
+//! An open archive, and the descriptor that binds a location to one cluster.
+
+use attestlog_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{ArchiveError, Result};
+use crate::store::Store;
+
+const DESCRIPTOR_PATH: &str = "archive.json";
+const MAX_DESCRIPTOR_BYTES: u64 = 64 << 10;
+/// The version of the names and of every kind of object.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Descriptor {
+    format_version: u32,
+    cluster_id: Hash,
+}
+
+/// A location whose descriptor names the expected cluster.
+pub struct Archive {
+    pub(crate) store: Store,
+    pub(crate) cluster_id: Hash,
+}
+
+impl Archive {
+    pub fn open(store: Store, cluster_id: Hash) -> Result<Self> {
+        check_descriptor(&store, cluster_id)?;
+        Ok(Self { store, cluster_id })
+    }
+
+    /// Like [`Self::open`], and makes an empty location an archive.
+    pub fn open_or_create(store: Store, cluster_id: Hash) -> Result<Self> {
+        let listing = store.list_names("")?;
+        // The root of a new volume has lost+found.
+        if listing.objects.is_empty() && listing.prefixes.iter().all(|name| name == "lost+found") {
+            let descriptor = Descriptor { format_version: FORMAT_VERSION, cluster_id };
+            let bytes = serde_json::to_vec(&descriptor).expect("a descriptor is valid JSON");
+            // Of two clusters that both found the location empty, only one opens it.
+            store.create_object(DESCRIPTOR_PATH, bytes.into())?;
+        }
+        Self::open(store, cluster_id).map_err(|error| match error {
+            ArchiveError::NoArchive { url } => ArchiveError::NotEmpty { url },
+            error => error,
+        })
+    }
+
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    pub(crate) fn format_url(&self) -> String {
+        self.store.get_location().to_string()
+    }
+}
+
+fn check_descriptor(store: &Store, expected: Hash) -> Result<()> {
+    let url = store.get_location().to_string();
+    let bytes = match store.read_object(DESCRIPTOR_PATH, MAX_DESCRIPTOR_BYTES) {
+        Err(ArchiveError::MissingObject { .. }) => return Err(ArchiveError::NoArchive { url }),
+        result => result?,
+    };
+    let Descriptor { format_version, cluster_id } =
+        serde_json::from_slice(&bytes).map_err(|error| store.create_damage_error(DESCRIPTOR_PATH, error))?;
+    if format_version != FORMAT_VERSION {
+        return Err(ArchiveError::UnsupportedVersion {
+            url,
+            actual: format_version,
+            expected: FORMAT_VERSION,
+        });
+    }
+    if cluster_id != expected {
+        return Err(ArchiveError::WrongCluster { url, actual: cluster_id, expected });
+    }
+    Ok(())
+}

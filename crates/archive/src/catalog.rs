@@ -1,0 +1,171 @@
+//! Finds the names of block objects by listing: the days of each incarnation, and then the objects of one day.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use attestlog_storage::HeldRange;
+use attestlog_types::IncarnationId;
+use attestlog_types::recovery::Lineage;
+use parking_lot::Mutex;
+
+use crate::error::Result;
+use crate::name::{DAY_US, DayPrefix, ObjectName, format_blocks_prefix, format_object_prefix};
+use crate::store::{Store, map_concurrently};
+
+/// About 100 kB each.
+const MAX_CACHED_LISTINGS: usize = 128;
+
+/// A quantity that never falls along the log.
+#[derive(Clone, Copy)]
+pub(crate) enum Coordinate {
+    Height,
+    Position,
+    TimeUs,
+}
+
+impl Coordinate {
+    fn get_start(self, prefix: &DayPrefix) -> u64 {
+        match self {
+            Self::Height => prefix.first_height,
+            Self::Position => prefix.first_position,
+            Self::TimeUs => prefix.day.saturating_mul(DAY_US),
+        }
+    }
+
+    fn overlaps_range(self, range: &HeldRange, values: &RangeInclusive<u64>) -> bool {
+        let held = match self {
+            Self::Height => range.first_height..range.last_height + 1,
+            Self::Position => range.first_position..range.end_position,
+            Self::TimeUs => range.first_timestamp_us..range.last_timestamp_us + 1,
+        };
+        !held.is_empty() && held.start <= *values.end() && *values.start() < held.end
+    }
+}
+
+/// An incarnation with one of its days, or with `None` for its tails.
+type ObjectPrefix = (IncarnationId, Option<DayPrefix>);
+/// Its lock is held during the request, so that concurrent searches share one.
+type CachedListing = Arc<Mutex<Option<Vec<ObjectName>>>>;
+
+/// The objects of one lineage. Objects that are written after its creation may be missing.
+pub(crate) struct Catalog<'a> {
+    store: &'a Store,
+    lineage: Lineage,
+    /// Each list ascends.
+    days: Vec<(IncarnationId, Vec<DayPrefix>)>,
+    listings: Mutex<HashMap<ObjectPrefix, CachedListing>>,
+}
+
+impl<'a> Catalog<'a> {
+    pub fn list_days(store: &'a Store, lineage: &Lineage) -> Result<Self> {
+        let days = map_concurrently(&Vec::from_iter(lineage.iter_incarnations()), |incarnation| {
+            let names = store.list_names(&format_blocks_prefix(*incarnation))?.prefixes;
+            let mut days = Vec::from_iter(names.iter().filter_map(|name| DayPrefix::parse(name)));
+            days.sort_unstable();
+            Ok((*incarnation, days))
+        });
+        let days = days.into_iter().collect::<Result<_>>()?;
+        Ok(Self { store, lineage: lineage.clone(), days, listings: Mutex::default() })
+    }
+
+    /// Returns the objects that overlap `values` and that no recovery has replaced, in ascending order and the tails last.
+    pub fn find_objects(
+        &self,
+        coordinate: Coordinate,
+        values: RangeInclusive<u64>,
+    ) -> Result<Vec<ObjectName>> {
+        let mut prefixes = Vec::new();
+        for (incarnation, day_prefixes) in &self.days {
+            // A day has several prefixes if its first blocks were archived after later ones.
+            let days = Vec::from_iter(day_prefixes.chunk_by(|left, right| left.day == right.day));
+            for (index, day) in days.iter().enumerate() {
+                let next_start = days.get(index + 1).map(|next| coordinate.get_start(&next[0]));
+                if coordinate.get_start(&day[0]) <= *values.end()
+                    && next_start.is_none_or(|next| next > *values.start())
+                {
+                    prefixes.extend(day.iter().map(|prefix| (*incarnation, Some(*prefix))));
+                }
+            }
+            prefixes.push((*incarnation, None));
+        }
+        self.select_objects(&prefixes, |name| coordinate.overlaps_range(&name.range, &values))
+    }
+
+    pub fn find_by_height(&self, height: u64) -> Result<Vec<ObjectName>> {
+        self.find_objects(Coordinate::Height, height..=height)
+    }
+
+    pub fn list_tails(&self) -> Result<Vec<ObjectName>> {
+        self.select_objects(
+            &Vec::from_iter(self.days.iter().map(|(incarnation, _)| (*incarnation, None))),
+            |_| true,
+        )
+    }
+
+    /// Returns the highest height that a name claims, or 0.
+    pub fn find_last_height(&self) -> Result<u64> {
+        let mut last_height = self.list_tails()?.iter().map(|name| name.range.last_height).max().unwrap_or(0);
+        for (incarnation, day_prefixes) in &self.days {
+            // A recovery may have replaced the last days.
+            for day in day_prefixes.chunk_by(|left, right| left.day == right.day).rev() {
+                let prefixes = Vec::from_iter(day.iter().map(|prefix| (*incarnation, Some(*prefix))));
+                let names = self.select_objects(&prefixes, |_| true)?;
+                if let Some(height) = names.iter().map(|name| name.range.last_height).max() {
+                    last_height = last_height.max(height);
+                    break;
+                }
+            }
+        }
+        Ok(last_height)
+    }
+
+    /// Returns the prefix for a new object, and remembers it for the next.
+    pub fn assign_prefix(&mut self, incarnation: IncarnationId, range: &HeldRange) -> DayPrefix {
+        let own = DayPrefix::from_range(range);
+        let Some((_, days)) = self.days.iter_mut().find(|(id, _)| *id == incarnation) else { return own };
+        days.iter().copied().find(|prefix| prefix.accepts_range(range)).unwrap_or_else(|| {
+            days.insert(days.partition_point(|prefix| *prefix < own), own);
+            own
+        })
+    }
+
+    fn select_objects(
+        &self,
+        prefixes: &[ObjectPrefix],
+        predicate: impl Fn(&ObjectName) -> bool,
+    ) -> Result<Vec<ObjectName>> {
+        let listings = Vec::from_iter(prefixes.iter().map(|prefix| (*prefix, self.get_listing(*prefix))));
+        let unlisted = Vec::from_iter(
+            listings.iter().filter(|(_, listing)| listing.try_lock().is_none_or(|names| names.is_none())),
+        );
+        let results = map_concurrently(&unlisted, |(prefix, listing)| {
+            let mut names = listing.lock();
+            if names.is_none() {
+                *names = Some(self.list_objects(*prefix)?);
+            }
+            Ok(())
+        });
+        results.into_iter().collect::<Result<()>>()?;
+        let mut names = Vec::new();
+        for (_, listing) in listings {
+            names.extend(listing.lock().iter().flatten().filter(|name| predicate(name)));
+        }
+        names.sort_by_key(|name: &ObjectName| (name.is_tail(), name.range.first_height, name.content_hash));
+        Ok(names)
+    }
+
+    fn get_listing(&self, prefix: ObjectPrefix) -> CachedListing {
+        let mut listings = self.listings.lock();
+        if listings.len() >= MAX_CACHED_LISTINGS && !listings.contains_key(&prefix) {
+            listings.clear();
+        }
+        listings.entry(prefix).or_default().clone()
+    }
+
+    fn list_objects(&self, (incarnation, day): ObjectPrefix) -> Result<Vec<ObjectName>> {
+        let file_names = self.store.list_names(&format_object_prefix(incarnation, day))?.objects;
+        let names = file_names.iter().filter_map(|file_name| ObjectName::parse(incarnation, day, file_name));
+        Ok(names.filter(|name| name.survives_in(&self.lineage)).collect())
+    }
+}

@@ -1,0 +1,71 @@
+//! Pins the format, and archives the logs that the releases have stored.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use attestlog_archive::{Archive, ArchiveReader, ArchiveWriter};
+use attestlog_storage::open_archive;
+use attestlog_types::Genesis;
+use attestlog_types::epoch::EpochChain;
+
+use crate::log::{TestLog, create_limits, read_blocks};
+use crate::storage::TestStorage;
+
+/// `tests/vectors/archive-1.bin` holds the path and the bytes of each object. `WRITE_VECTORS=1` writes it again. Do that
+/// only together with a new format version.
+#[test]
+fn stored_archive_of_format_1_verifies() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/vectors/archive-1.bin");
+    if std::env::var_os("WRITE_VECTORS").is_some() {
+        let log =
+            TestLog::new(1).with_blocks(14).with_new_keys().with_blocks(3).with_recovery(17).with_blocks(2);
+        let storage = TestStorage::create_directory();
+        log.write_backup(&storage.open_archive(&log));
+        let objects =
+            Vec::from_iter(storage.list_paths("").into_iter().map(|path| (storage.read_object(&path), path)));
+        std::fs::write(&path, borsh::to_vec(&objects).unwrap()).unwrap();
+    }
+    let (storage, empty_log) = (TestStorage::create_directory(), TestLog::new(0));
+    for (bytes, path) in borsh::from_slice::<Vec<(Vec<u8>, String)>>(&std::fs::read(path).unwrap()).unwrap() {
+        storage.write_object(&path, &bytes);
+    }
+    let archive = storage.open_archive(&empty_log);
+    let epochs = archive.read_epochs(&empty_log.epochs).unwrap();
+    assert_eq!((epochs.get_latest().epoch, epochs.get_recoveries().len()), (1, 1));
+    let blocks = empty_log.read_archived_blocks(&archive).unwrap();
+    assert_eq!(blocks.len(), 19);
+    let id = blocks[8].get_body().get_operations()[0].id;
+    let receipt = ArchiveReader::new(&archive, epochs).unwrap().find_receipt(&id).unwrap().unwrap();
+    assert_eq!(receipt.get_first_position(), blocks[8].get_header().first_position);
+}
+
+#[test]
+fn logs_of_the_releases_are_archived_whole() {
+    for release in ["0.1.0", "4fc387a-epochs", "cf09303-killed", "602a616d-killed"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = format!("{}/../../tests/releases/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        assert!(Command::new("tar").args(["-xf", &path]).current_dir(&directory).status().unwrap().success());
+        let genesis = std::fs::read_to_string(directory.path().join("genesis.json")).unwrap();
+        let genesis = Arc::new(Genesis::from_json(&genesis).unwrap());
+        let source = open_archive(&directory.path().join("data/verifier-0"), genesis.clone()).unwrap();
+        let storage = TestStorage::create_directory();
+        let archive = Archive::open_or_create(storage.connect(), genesis.get_cluster_id()).unwrap();
+        let heights = 1..=source.get_final_height();
+        let mut writer = ArchiveWriter::new(&archive, &source, source.get_epochs(), create_limits()).unwrap();
+        writer.append_with_tail(heights.clone()).unwrap();
+
+        let epochs = archive.read_epochs(&EpochChain::new(genesis.clone())).unwrap();
+        let reader = ArchiveReader::new(&archive, epochs.clone()).unwrap();
+        let blocks = read_blocks(&reader, *genesis.get_header()).unwrap();
+        let expected = heights.map(|height| source.read_block_bytes(height).unwrap());
+        assert!(blocks.iter().map(|block| block.as_bytes().clone()).eq(expected), "{release}");
+        let entries = Vec::from_iter(blocks.iter().flat_map(|block| block.iter_logged_entries()));
+        assert!(!entries.is_empty(), "{release}");
+        for logged in entries.iter().step_by(entries.len() / 50 + 1) {
+            let receipt = reader.read_receipt(logged.position).unwrap().unwrap();
+            assert_eq!(receipt.entries, [logged.entry], "{release}");
+            epochs.verify_anchored_finality(&receipt.finality).unwrap();
+        }
+    }
+}
