@@ -25,8 +25,8 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(store: Store, cluster_id: Hash) -> Result<Self> {
-        check_descriptor(&store, cluster_id)?;
-        Ok(Self { store, cluster_id })
+        let archive = Self { store, cluster_id };
+        archive.check_descriptor().map(|()| archive)
     }
 
     /// Like [`Self::open`], and makes an empty location an archive.
@@ -52,25 +52,26 @@ impl Archive {
     pub(crate) fn format_url(&self) -> String {
         self.store.get_location().to_string()
     }
-}
 
-fn check_descriptor(store: &Store, expected: Hash) -> Result<()> {
-    let url = store.get_location().to_string();
-    let bytes = match store.read_object(DESCRIPTOR_PATH, MAX_DESCRIPTOR_BYTES) {
-        Err(ArchiveError::MissingObject { .. }) => return Err(ArchiveError::NoArchive { url }),
-        result => result?,
-    };
-    let Descriptor { format_version, cluster_id } =
-        serde_json::from_slice(&bytes).map_err(|error| store.create_damage_error(DESCRIPTOR_PATH, error))?;
-    if format_version != FORMAT_VERSION {
-        return Err(ArchiveError::UnsupportedVersion {
-            url,
-            actual: format_version,
-            expected: FORMAT_VERSION,
-        });
+    /// Writes and read-backs repeat this. Otherwise both would succeed in the mount point of a volume that has gone.
+    pub(crate) fn check_descriptor(&self) -> Result<()> {
+        let (store, expected, url) = (&self.store, self.cluster_id, self.format_url());
+        let bytes = match store.read_object(DESCRIPTOR_PATH, MAX_DESCRIPTOR_BYTES) {
+            Err(ArchiveError::MissingObject { .. }) => return Err(ArchiveError::NoArchive { url }),
+            result => result?,
+        };
+        let Descriptor { format_version, cluster_id } = serde_json::from_slice(&bytes)
+            .map_err(|error| store.create_damage_error(DESCRIPTOR_PATH, error))?;
+        if format_version != FORMAT_VERSION {
+            return Err(ArchiveError::UnsupportedVersion {
+                url,
+                actual: format_version,
+                expected: FORMAT_VERSION,
+            });
+        }
+        if cluster_id != expected {
+            return Err(ArchiveError::WrongCluster { url, actual: cluster_id, expected });
+        }
+        Ok(())
     }
-    if cluster_id != expected {
-        return Err(ArchiveError::WrongCluster { url, actual: cluster_id, expected });
-    }
-    Ok(())
 }

@@ -1,10 +1,10 @@
 //! Verified reads across the objects of an archive. Where several objects hold a block, any that verifies is taken.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 
 use attestlog_types::epoch::{EpochChain, HeaderPath};
-use attestlog_types::{Header, RangeReceipt, TransferId, VerifyError};
-use parking_lot::Mutex;
+use attestlog_types::{FinalityProof, Header, RangeReceipt, TransferId, VerifyError};
 
 use crate::archive::Archive;
 use crate::catalog::{Catalog, Coordinate};
@@ -16,8 +16,8 @@ use crate::store::map_concurrently;
 
 /// A view of the log of one incarnation. It caches listings, so create another to see later objects.
 pub struct ArchiveReader<'a> {
-    archive: &'a Archive,
-    epochs: EpochChain,
+    pub(crate) archive: &'a Archive,
+    pub(crate) epochs: EpochChain,
     catalog: Catalog<'a>,
 }
 
@@ -48,7 +48,8 @@ impl<'a> ArchiveReader<'a> {
             if source.read_header(last_height)?.compute_hash() != name.last_hash {
                 return Err(object.create_proof_error(VerifyError::NotInLog { height: last_height }));
             }
-            object.verify_blocks(&self.epochs, |_| Ok(())).map(|()| *name)
+            object.verify_blocks(&self.epochs, |_| Ok(()))?;
+            self.archive.check_descriptor().map(|()| *name)
         })
     }
 
@@ -116,32 +117,38 @@ impl<'a> ArchiveReader<'a> {
         results.into_iter().filter_map(Result::transpose).min_by_key(Result::is_err).transpose()
     }
 
-    /// Replaces a certificate of retired keys with the path to the boundary of its epoch.
-    fn anchor_receipt(&self, mut receipt: RangeReceipt, object: &BlockObject) -> Result<RangeReceipt> {
-        let header = receipt.finality.header;
-        let is_retired = self.epochs.check_certifying_keys(receipt.finality.get_certified_header()).is_err();
-        let Some(proof) = self.epochs.get_proof(header.epoch).filter(|_| is_retired) else {
-            return Ok(receipt);
-        };
-        let known_headers = receipt.finality.descendants.iter().chain([&header]);
+    fn anchor_receipt(&self, receipt: RangeReceipt, object: &BlockObject) -> Result<RangeReceipt> {
+        let finality = self.anchor_finality(receipt.finality, |error| object.create_proof_error(error))?;
+        Ok(RangeReceipt { finality, ..receipt })
+    }
+
+    /// If retired keys certify the verified `finality`, returns the path to the boundary of its epoch instead.
+    pub(crate) fn anchor_finality(
+        &self,
+        finality: FinalityProof,
+        create_error: impl Fn(VerifyError) -> ArchiveError,
+    ) -> Result<FinalityProof> {
+        let header @ Header { epoch, height, .. } = finality.header;
+        let is_retired = self.epochs.check_certifying_keys(finality.get_certified_header()).is_err();
+        let Some(proof) = self.epochs.get_proof(epoch).filter(|_| is_retired) else { return Ok(finality) };
+        let known_headers = finality.descendants.iter().chain([&header]);
         let mut headers = HashMap::from_iter(known_headers.map(|header| (header.height, *header)));
-        self.fetch_headers(HeaderPath::list_heights(header.height, proof.boundary.height), &mut headers)?;
+        self.fetch_headers(HeaderPath::list_heights(height, proof.boundary.height), &mut headers)?;
         // Headers of format 1 have no skip links, so the path may need further ones.
-        let headers = Mutex::new(headers);
-        let path = HeaderPath::collect(header.height, proof.boundary, |height| {
-            let mut headers = headers.lock();
+        let headers = RefCell::new(headers);
+        let path = HeaderPath::collect(height, proof.boundary, |height| {
+            let mut headers = headers.borrow_mut();
             self.fetch_headers(vec![height], &mut headers).map(|()| headers[&height])
         })?;
         if path.header != header {
-            let (epoch, height) = (header.epoch, header.height);
-            return Err(object.create_proof_error(VerifyError::RetiredEpoch { epoch, height }));
+            return Err(create_error(VerifyError::RetiredEpoch { epoch, height }));
         }
-        (receipt.finality.descendants, receipt.finality.certificate) =
-            (path.descendants, Some(proof.certificate.clone()));
-        self.epochs
-            .verify_anchored_finality(&receipt.finality)
-            .map_err(|error| object.create_proof_error(error))?;
-        Ok(receipt)
+        let finality = FinalityProof {
+            header,
+            descendants: path.descendants,
+            certificate: Some(proof.certificate.clone()),
+        };
+        self.epochs.verify_anchored_finality(&finality).map(|()| finality).map_err(create_error)
     }
 
     /// Adds the unverified headers at the descending `heights`, in three rounds of concurrent requests.

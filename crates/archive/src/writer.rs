@@ -6,7 +6,7 @@ use attestlog_types::epoch::EpochChain;
 
 use crate::archive::Archive;
 use crate::catalog::Catalog;
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::name::ObjectName;
 use crate::object::{ObjectLimits, encode_object};
 use crate::reader::ArchiveReader;
@@ -29,6 +29,7 @@ impl<'a, S: BlockSource> ArchiveWriter<'a, S> {
         epochs: EpochChain,
         limits: ObjectLimits,
     ) -> Result<Self> {
+        archive.check_descriptor()?;
         archive.write_links(&epochs)?;
         Ok(Self {
             archive,
@@ -89,7 +90,7 @@ impl<'a, S: BlockSource> ArchiveWriter<'a, S> {
         while height <= tail.range.last_height {
             height = match reader.read_back_matching(self.source, height, is_eligible) {
                 // A tail of more than `byte_count` has several objects.
-                Err(crate::ArchiveError::MissingBlock { .. }) => return Ok(()),
+                Err(ArchiveError::MissingBlock { .. }) => return Ok(()),
                 result => result?.range.last_height + 1,
             };
         }

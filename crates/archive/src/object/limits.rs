@@ -27,7 +27,13 @@ impl Default for ObjectLimits {
     fn default() -> Self {
         let [entry_count, block_count, snapshot_interval_us] = [1 << 20, 1 << 16, crate::name::DAY_US]
             .map(|limit| NonZeroU64::new(limit).expect("no limit is 0"));
-        Self { entry_count, block_count, snapshot_interval_us, byte_count: 256 << 20, frame_entry_count: 1024 }
+        Self {
+            entry_count,
+            block_count,
+            snapshot_interval_us,
+            byte_count: 256 << 20,
+            frame_entry_count: 1024,
+        }
     }
 }
 

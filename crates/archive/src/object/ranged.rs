@@ -28,7 +28,8 @@ impl<'a> BlockObject<'a> {
         if !(1..=MAX_CONTENTS_BYTES).contains(&name.contents_length) {
             return Err(store.create_damage_error(&path, "the name has an invalid length"));
         }
-        let bytes = store.read_ranges(&path, Vec::from([0..name.contents_length.into()]))?.remove(0);
+        let bytes =
+            store.read_ranges(&path, std::iter::once(0..name.contents_length.into()).collect())?.remove(0);
         if compute_content_hash(&bytes) != name.content_hash {
             return Err(store.create_damage_error(&path, "the table of contents does not match the name"));
         }

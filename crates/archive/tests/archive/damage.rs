@@ -1,8 +1,8 @@
-use attestlog_archive::{Archive, BlockObject};
+use attestlog_archive::{Archive, ArchiveWriter, BlockObject};
 use attestlog_types::VerifyError;
 use attestlog_types::testing::TestCluster;
 
-use crate::log::TestLog;
+use crate::log::{TestLog, create_limits, read_blocks};
 use crate::storage::{TestStorage, assert_error};
 
 pub fn missing_object_is_a_gap_until_it_is_written_again(storage: &TestStorage) {
@@ -93,7 +93,7 @@ pub fn another_log_of_the_same_keys_is_not_read_back(storage: &TestStorage) {
     let end_height = other_log.create_writer(&archive).append_objects(1..=150).unwrap();
     let result = log.create_reader(&archive).read_back(&log, 1);
     assert_error!(result, InvalidProof { error: VerifyError::NotInLog { .. }, .. });
-    let result = crate::log::read_blocks(&log.create_reader(&archive), *log.blocks[9].get_header());
+    let result = read_blocks(&log.create_reader(&archive), *log.blocks[9].get_header());
     assert_error!(result, InvalidProof { error: VerifyError::BrokenChain { height: 11, .. }, .. });
 
     assert!(log.create_writer(&archive).append_objects(1..=150).unwrap() > 128 && end_height > 128);
@@ -101,4 +101,26 @@ pub fn another_log_of_the_same_keys_is_not_read_back(storage: &TestStorage) {
         let name = log.create_reader(&archive).read_back(&log, height).unwrap();
         assert_eq!(name.last_hash, log.blocks[name.range.last_height as usize - 1].get_hash());
     }
+}
+
+/// As when a volume is unmounted while a writer runs.
+pub fn emptied_location_confirms_no_block(storage: &TestStorage) {
+    let log = TestLog::new(16).with_blocks(100);
+    let archive = storage.open_archive(&log);
+    let mut writer = log.create_writer(&archive);
+    storage.delete_object("archive.json");
+    writer.append_objects(1..=100).unwrap();
+    assert_error!(log.create_reader(&archive).read_back(&log, 1), NoArchive { .. });
+    assert_error!(ArchiveWriter::new(&archive, &log, log.epochs.clone(), create_limits()), NoArchive { .. });
+}
+
+pub fn retired_keys_forge_no_receipt(storage: &TestStorage) {
+    let (log, forged_log) =
+        (TestLog::new(17).with_blocks(150).with_new_keys(), TestLog::new(18).with_blocks(30));
+    let archive = storage.open_archive(&log);
+    log.write_backup(&archive);
+    forged_log.create_writer(&archive).write_object(1..=30).unwrap();
+    let forged_id = forged_log.find_outcome(20).0;
+    assert!(forged_log.create_reader(&archive).find_receipt(&forged_id).unwrap().is_some());
+    assert_error!(log.create_reader(&archive).find_receipt(&forged_id), InvalidProof { .. });
 }

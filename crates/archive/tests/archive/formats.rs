@@ -7,7 +7,10 @@ use std::sync::Arc;
 use attestlog_archive::{Archive, ArchiveReader, ArchiveWriter};
 use attestlog_storage::open_archive;
 use attestlog_types::Genesis;
+use attestlog_types::chunk::StateChunk;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::manifest::StateManifest;
+use attestlog_types::state::generate_accounts;
 
 use crate::log::{TestLog, create_limits, read_blocks};
 use crate::storage::TestStorage;
@@ -17,11 +20,17 @@ use crate::storage::TestStorage;
 #[test]
 fn stored_archive_of_format_1_verifies() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/vectors/archive-1.bin");
+    let chunk = StateChunk::from_accounts(0, &Vec::from_iter(generate_accounts(4)));
     if std::env::var_os("WRITE_VECTORS").is_some() {
         let log =
             TestLog::new(1).with_blocks(14).with_new_keys().with_blocks(3).with_recovery(17).with_blocks(2);
         let storage = TestStorage::create_directory();
-        log.write_backup(&storage.open_archive(&log));
+        let archive = storage.open_archive(&log);
+        log.write_backup(&archive);
+        let signers = log.epochs.get_genesis().get_document().signers.clone();
+        let mut manifest = StateManifest::new(4, vec![chunk.compute_root()], signers);
+        manifest.tables.ancestry = log.collect_ancestry();
+        archive.write_snapshot(&log.prove_head(), &manifest, |_| Ok(chunk.encode())).unwrap();
         let objects =
             Vec::from_iter(storage.list_paths("").into_iter().map(|path| (storage.read_object(&path), path)));
         std::fs::write(&path, borsh::to_vec(&objects).unwrap()).unwrap();
@@ -36,12 +45,15 @@ fn stored_archive_of_format_1_verifies() {
     let blocks = empty_log.read_archived_blocks(&archive).unwrap();
     assert_eq!(blocks.len(), 19);
     let id = blocks[8].get_body().get_operations()[0].id;
-    let receipt = ArchiveReader::new(&archive, epochs).unwrap().find_receipt(&id).unwrap().unwrap();
+    let reader = ArchiveReader::new(&archive, epochs).unwrap();
+    assert_eq!(reader.find_snapshot(u64::MAX).unwrap().unwrap().read_chunk(0).unwrap(), chunk);
+    let receipt = reader.find_receipt(&id).unwrap().unwrap();
     assert_eq!(receipt.get_first_position(), blocks[8].get_header().first_position);
 }
 
 #[test]
 fn logs_of_the_releases_are_archived_whole() {
+    let mut snapshot_count = 0;
     for release in ["0.1.0", "4fc387a-epochs", "cf09303-killed", "602a616d-killed"] {
         let directory = tempfile::tempdir().unwrap();
         let path = format!("{}/../../tests/releases/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -67,5 +79,17 @@ fn logs_of_the_releases_are_archived_whole() {
             assert_eq!(receipt.entries, [logged.entry], "{release}");
             epochs.verify_anchored_finality(&receipt.finality).unwrap();
         }
+
+        let Some(snapshot) = source.open_latest_snapshot().unwrap() else { continue };
+        let (finality, manifest) =
+            (source.read_finality_proof(snapshot.get_header().height).unwrap(), snapshot.get_manifest());
+        archive.write_snapshot(&finality, manifest, |index| Ok(snapshot.read_chunk_bytes(index)?)).unwrap();
+        let state = reader.find_snapshot(u64::MAX).unwrap().unwrap();
+        assert_eq!((&state.finality.header, &state.manifest), (snapshot.get_header(), manifest), "{release}");
+        for index in manifest.list_chunk_indexes() {
+            assert_eq!(state.read_chunk(index).unwrap(), snapshot.read_chunk(index).unwrap(), "{release}");
+        }
+        snapshot_count += 1;
     }
+    assert!(snapshot_count >= 2, "{snapshot_count}");
 }

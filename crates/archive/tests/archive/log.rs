@@ -33,6 +33,8 @@ pub struct TestLog {
     pub blocks: Vec<Arc<Block>>,
     pub certificates: BTreeMap<u64, Certificate>,
     pub block_interval_us: u64,
+    /// Of the following blocks, except for the sample blocks, which keep their parent's.
+    pub state_root: Hash,
     random: SmallRng,
 }
 
@@ -45,6 +47,7 @@ impl TestLog {
         Self {
             keys: TestKeys::new(&cluster),
             epochs: EpochChain::new(cluster.genesis.clone()),
+            state_root: cluster.genesis.get_header().state_root,
             cluster: cluster.into(),
             blocks: Vec::new(),
             certificates: BTreeMap::new(),
@@ -106,13 +109,20 @@ impl TestLog {
         self
     }
 
-    fn append_block(&mut self, next_epoch_hash: Option<Hash>) {
-        let parent = self.get_head();
-        let find_header = |hash: &Hash| {
+    pub fn collect_ancestry(&self) -> Ancestry {
+        Ancestry::collect(&self.get_head(), |hash| {
             let block = self.blocks.iter().rfind(|block| block.get_hash() == *hash);
             block.map_or(self.get_genesis_header(), |block| *block.get_header())
-        };
-        let skip_hash = Ancestry::collect(&parent, find_header).create_child(&parent, FORMAT_2).0;
+        })
+    }
+
+    pub fn prove_head(&self) -> FinalityProof {
+        self.keys.prove_header(self.epochs.get_latest(), self.get_head())
+    }
+
+    fn append_block(&mut self, next_epoch_hash: Option<Hash>) {
+        let parent = self.get_head();
+        let skip_hash = self.collect_ancestry().create_child(&parent, FORMAT_2).0;
         let options = HeaderOptions { next_epoch_hash, skip_hash, tables_hash: None };
         if parent.height % 25 == 7 {
             return self.blocks.push(build_sample_block(&self.cluster, &parent, options).into());
@@ -138,7 +148,7 @@ impl TestLog {
             body.get_operations().iter().map(|_| codes[random.random_range(0..codes.len())]).collect();
         let contents = BlockContents::new(body, results);
         let block =
-            contents.into_block_with_options(&parent, timestamp_us, Hash::ZERO, parent.state_root, options);
+            contents.into_block_with_options(&parent, timestamp_us, Hash::ZERO, self.state_root, options);
         self.blocks.push(block.into());
     }
 

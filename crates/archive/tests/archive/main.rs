@@ -8,6 +8,7 @@ mod locations;
 mod log;
 mod reads;
 mod s3_server;
+mod snapshots;
 mod storage;
 mod writes;
 
@@ -47,10 +48,14 @@ define_tests!(
     damage::intact_object_is_taken_beside_a_damaged_one,
     damage::another_cluster_is_refused,
     damage::another_log_of_the_same_keys_is_not_read_back,
+    damage::emptied_location_confirms_no_block,
+    damage::retired_keys_forge_no_receipt,
     forgery::false_id_index_fails_the_read_back,
     forgery::object_that_is_replaced_after_its_read_back_proves_no_absence,
     links::recovery_hides_the_replaced_objects,
     links::unrelated_recoveries_need_a_checkpoint,
     links::lost_links_are_errors_until_they_are_written_again,
+    snapshots::snapshots_share_chunks_and_follow_the_lineage,
+    snapshots::damaged_snapshot_is_passed_over_until_it_is_written_again,
     locations::only_an_empty_location_becomes_an_archive,
 );

@@ -72,8 +72,8 @@ pub fn heights_positions_and_ids_are_found_across_days(storage: &TestStorage) {
         log.assert_receipt(&reader.find_receipt(&id).unwrap().unwrap(), position);
         assert!(reader.read_back(&log, height).unwrap().range.get_heights().contains(&height));
     }
-    // The days, one day's objects, the tails, and the two parts of an object.
+    // The days, one day's objects, the tails, the two parts of an object, and the descriptor.
     let request_count = archive.get_store().get_request_counts().request_count;
     log.create_reader(&archive).read_back(&log, 20).unwrap();
-    assert_eq!(archive.get_store().get_request_counts().request_count - request_count, 5);
+    assert_eq!(archive.get_store().get_request_counts().request_count - request_count, 6);
 }
