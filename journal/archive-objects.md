@@ -1,8 +1,7 @@
 # The archive's objects
 
-**Status: designed, and not in the product.** Nodes and commands still use [archive directories and full backups](../docs/storage.md#retention), and none accepts `s3://`. A prototype that
-this tree does not hold yet writes and verifies descriptors, block objects, tails, links and snapshots, and gave the measurements. The account index, expiry and
-all use by [nodes](#nodes) are only specified.
+**Status: partly built, and not in the product.** Nodes and commands still use [archive directories and full backups](../docs/storage.md#retention), and none accepts `s3://`. `crates/archive` writes and verifies
+descriptors, block objects, tails, links and snapshots, and its example `measure_archive` gave the measurements. The account index, expiry and all use by [nodes](#nodes) are only specified.
 
 **Problem.** The log grows by 2 TB a year and must be kept for seven. Each node archives in its own segment boundaries and infers safety from what its peers state about theirs, which is behind
 most bugs that lost history. Nothing reads an archive online, every audit starts at the genesis, and every backup is a full copy. One receipt decodes a whole block and rebuilds its tree.
