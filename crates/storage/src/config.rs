@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::codec::ObjectLimits;
+
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
     /// Keys the id index and staggers sealing between nodes. Random by default; clients must not learn it.
@@ -18,6 +20,8 @@ pub struct StorageConfig {
     pub segment_bytes: u64,
     /// The mean span of block timestamps after which a smaller segment is closed, which frees the journal.
     pub seal_interval: Duration,
+    /// Sealing keeps the first certificate at or after the end of each object, so that objects overlap least.
+    pub object_limits: ObjectLimits,
     /// The total size of the read caches, and also the limit on the blocks that wait in memory to be sealed.
     pub cache_bytes: usize,
     /// The limit on each of pre-zeroing, merging and copying to the archive directory.
@@ -58,6 +62,7 @@ impl Default for StorageConfig {
             frame_bytes: 256 << 10,
             segment_bytes: 64 << 20,
             seal_interval: Duration::from_secs(10),
+            object_limits: ObjectLimits::default(),
             cache_bytes: 128 << 20,
             background_bytes_per_second: 6 << 20,
             scrub_bytes_per_second: 1 << 20,

@@ -2,11 +2,10 @@
 
 mod contents;
 mod encoder;
-mod limits;
 mod ranged;
 mod verification;
 
+pub use attestlog_storage::codec::ObjectLimits;
 pub(crate) use encoder::encode_object;
-pub use limits::ObjectLimits;
 pub use ranged::BlockObject;
 pub use verification::CertifiedBlocks;

@@ -7,6 +7,7 @@ pub(crate) mod envelopes;
 mod file;
 pub(crate) mod frame;
 pub(crate) mod id_index;
+pub(crate) mod object_limits;
 pub(crate) mod writer;
 
 pub(crate) use file::{SectionCursor, SegmentFile};

@@ -59,7 +59,7 @@ impl SegmentWriter {
             Some(segment) => segment,
             None => self.create_segment(block.get_header())?,
         };
-        segment.add_block(block, certificate, self.config.frame_bytes.min(MAX_FRAME_BYTES))?;
+        segment.add_block(block, certificate, &self.config)?;
         self.open_segment = Some(segment);
         Ok(())
     }
@@ -89,6 +89,7 @@ impl SegmentWriter {
             certificates: Vec::new(),
             skipped_certificate: None,
             last_certified: *first,
+            is_object_uncertified: false,
         })
     }
 }
@@ -106,6 +107,8 @@ struct SegmentBuilder {
     /// The latest certificate, if it was not kept. It is kept after all if the segment ends first.
     skipped_certificate: Option<Certificate>,
     last_certified: Header,
+    /// An object of the archive has ended above `last_certified`.
+    is_object_uncertified: bool,
 }
 
 impl SegmentBuilder {
@@ -113,13 +116,16 @@ impl SegmentBuilder {
         &mut self,
         block: EncodedBlock,
         certificate: Option<Certificate>,
-        frame_bytes: usize,
+        config: &StorageConfig,
     ) -> Result<()> {
         let header = block.get_header();
         if let Some(parent) = self.blocks.last() {
-            let parent = parent.get_header();
-            header.check_parent(parent, &parent.compute_hash()).map_err(create_seal_error)?;
-            if self.block_bytes >= frame_bytes {
+            let parent = *parent.get_header();
+            header.check_parent(&parent, &parent.compute_hash()).map_err(create_seal_error)?;
+            if config.object_limits.is_object_end(&parent, Some(header)) {
+                self.certify_object_end(&parent);
+            }
+            if self.block_bytes >= config.frame_bytes.min(MAX_FRAME_BYTES) {
                 self.write_frame()?;
             }
         }
@@ -132,8 +138,19 @@ impl SegmentBuilder {
         Ok(())
     }
 
+    /// `header` is that of the last block added.
+    fn certify_object_end(&mut self, header: &Header) {
+        let is_kept = self.certificates.last().is_some_and(|last| last.vote.height == header.height);
+        self.is_object_uncertified = !is_kept;
+        if let Some(certificate) = self.skipped_certificate.take_if(|last| last.vote.height == header.height)
+        {
+            self.add_certificate(header, certificate);
+        }
+    }
+
     fn add_certificate(&mut self, header: &Header, certificate: Certificate) {
-        if is_certificate_due(header, &self.last_certified) {
+        if std::mem::take(&mut self.is_object_uncertified) || is_certificate_due(header, &self.last_certified)
+        {
             self.certificates.push(certificate);
             (self.last_certified, self.skipped_certificate) = (*header, None);
         } else {

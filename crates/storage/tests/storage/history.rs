@@ -38,6 +38,20 @@ fn sealing_keeps_about_one_certificate_a_second() {
 }
 
 #[test]
+fn sealing_keeps_the_first_certificate_at_or_after_the_end_of_each_object() {
+    let mut disk = Disk::new_initialized(1);
+    disk.config.seal_interval *= 100;
+    disk.config.segment_bytes *= 100;
+    disk.config.object_limits.block_count = 4.try_into().unwrap();
+    let mut store = disk.open_store().unwrap();
+    append_final_blocks(&mut store, 1..=7).unwrap();
+    store.writer.append(&[Record::Block(get_block(8))]).unwrap();
+    append_final_blocks(&mut store, 9..=14).unwrap();
+    store.maintenance.seal_all().unwrap();
+    assert_eq!(store.reader.read_certificates(1..=14).unwrap(), [4, 9, 12, 14].map(get_certificate));
+}
+
+#[test]
 fn unknown_id_is_absent_at_any_time() {
     let store = Disk::new_sealed(40).open_store().unwrap();
     for time_ms in [0, get_header(20).timestamp_us / 1000, (1 << 48) - 1] {

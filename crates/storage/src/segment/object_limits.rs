@@ -1,4 +1,4 @@
-//! Where an object ends. Two adjacent headers decide, so writers with equal limits produce equal ranges.
+//! Where an archive's object ends. Two adjacent headers decide, so writers with equal limits produce equal ranges.
 
 use std::num::NonZeroU64;
 
@@ -6,6 +6,7 @@ use attestlog_types::Header;
 
 /// An archive trails the log by about this much at most. It divides a day, so an object belongs to one day.
 const MAX_DURATION_US: u64 = 600_000_000;
+const DAY_US: u64 = 86_400_000_000;
 
 /// Readers depend on none of these. `journal/archive-objects.md` has the measurements behind the defaults.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +26,8 @@ pub struct ObjectLimits {
 
 impl Default for ObjectLimits {
     fn default() -> Self {
-        let [entry_count, block_count, snapshot_interval_us] = [1 << 20, 1 << 16, crate::name::DAY_US]
-            .map(|limit| NonZeroU64::new(limit).expect("no limit is 0"));
+        let [entry_count, block_count, snapshot_interval_us] =
+            [1 << 20, 1 << 16, DAY_US].map(|limit| NonZeroU64::new(limit).expect("no limit is 0"));
         Self {
             entry_count,
             block_count,
