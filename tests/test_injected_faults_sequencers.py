@@ -101,7 +101,7 @@ def test_lying_origin_keeps_latency_bounded_and_gets_no_honest_leader_listed(fau
 
     def run_load():
         # Each client starts with a random origin, so new clients reach the liar after the old ones have left it.
-        report = cluster.start_load(5, "--clients=64", "--envelope-size=1", "--unlinked")()
+        report = cluster.start_load(5, "--clients=64", "--isolated-clients", "--envelope-size=1", "--unlinked")()
         assert report["unresolved_count"] == report["expired_count"] == 0
         check_gap("longest latency of the load", report["max_ms"] / 1000)
         assert list_blamed_sequencers(cluster) <= {LIAR}

@@ -67,7 +67,8 @@ def test_every_transfer_is_resolved_while_a_sequencer_is_down(faulty_cluster, ro
     leader, standbys = start_cluster_with_standby_origin(cluster)
     names = {"leader": [leader], "origin": standbys[:1], "every_standby": standbys}[role]
     pids = [cluster.get_pids()[name] for name in names]
-    stop_trickle, wait_for_report = cluster.start_trickle(), cluster.start_load(4, "--clients=32", *SMALL_ENVELOPES)
+    stop_trickle = cluster.start_trickle()
+    wait_for_report = cluster.start_load(4, "--clients=32", "--isolated-clients", *SMALL_ENVELOPES)
     try:
         for pid in pids:
             os.kill(pid, fault)

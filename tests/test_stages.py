@@ -96,7 +96,8 @@ def test_payments_that_their_origins_drop_are_copied_after_the_retry_timeout(fau
     cluster = faulty_cluster.start_cluster(stakes=STAKES)
     cluster.set_faults(SEQUENCERS[1:], sequencer="false_credit")
     # The load ends before the first retry timeout of 330 ms, so three quarters of it go to a faulty sequencer first.
-    median = measure_stages(cluster, "--clients=100", rate=6000, duration="250ms")["median"]
+    # Clients that share their connections would all choose the same one, which can be the honest one.
+    median = measure_stages(cluster, "--clients=100", "--isolated-clients", rate=6000, duration="250ms")["median"]
     assert median["copied_share"] > 0.5 and median["stages_ms"]["client_retry"] > 40
     assert median["origin_shares"] == pytest.approx({SEQUENCERS[0]: 1})
 
