@@ -7,7 +7,7 @@ use attestlog_catchup::{SyncMessage, SyncReply, SyncRequest};
 use attestlog_consensus::rules::Rank;
 use attestlog_consensus::{
     Certificates, Core, CoreConfig, Dissent, Evidence, ExecutionTrace, HandoverCertificate, HandshakeReply,
-    Input, Message, Proposal, Time, Timeout, TimeoutSet, TimeoutSignature, TipReport,
+    Input, Message, Proposal, RotationCause, Time, Timeout, TimeoutSet, TimeoutSignature, TipReport,
 };
 use attestlog_network::fuzzing::{create_transmission, receive_frames};
 use attestlog_replica::{HashedEnvelope, Replica, StreamMessage, StreamPosition};
@@ -221,7 +221,7 @@ fn create_consensus_messages() -> Vec<Message> {
             HandshakeReply::sign(genesis.get_first_committee(), key, NONCE, certificates).into(),
         ),
         Message::Heartbeat { view: 3, certified_height: 4, score: Default::default() },
-        Message::RotationRequest { view: 1, is_leader_slow: true },
+        Message::RotationRequest { view: 1, cause: RotationCause::Slow },
         Message::Idle { view: 1, height: 1 },
         Message::ProbeReply { sent_us: 0 },
         Message::Certificate(CLUSTER.certify_header(&LOG.1.get_tip())),

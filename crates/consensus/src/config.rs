@@ -24,12 +24,12 @@ pub struct CoreConfig {
     /// Up to this many verifiers send their attestations to each other, at a packet for each pair and block.
     pub max_mesh_verifiers: usize,
 
-    /// The length of a term in which a verifier asks for a rotation, from the entry into its view. It lasts at least until
+    /// The length of a term in which the verifiers ask for a rotation, from the entry into its view. It lasts at least until
     /// a block is final.
     pub term_us: u64,
     /// The length of any other term. Across sites, a handover then delays about 0.3% of the payments.
     pub long_term_us: u64,
-    /// How long after the end of a term a verifier times out if the sequencer has not ended its term.
+    /// How long after the end of a term a verifier times out, or complains if it has only asked for that end.
     pub term_grace_us: u64,
     /// A verifier's timeout ends the term early, so that a restarted verifier passes its fence, but not
     /// before the term is this old.

@@ -9,7 +9,7 @@ use attestlog_types::{
     Block, Certificate, Committee, Header, IncarnationId, Membership, NodeIndex, NodeList,
 };
 
-use crate::{ExecutionRequest, ExecutionResult, Message, Report};
+use crate::{ExecutionRequest, ExecutionResult, Message, Report, TermEnd};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Time {
@@ -159,6 +159,8 @@ pub struct CoreStatus {
     pub is_yielding: bool,
     /// A sequencer that leads the current view and has not ended its term.
     pub leading: bool,
+    /// The view of this sequencer's last term, and why that ended.
+    pub last_term_end: Option<(u64, TermEnd)>,
     pub amnesiac: bool,
     /// The height of the last `Action::Finalize`.
     pub final_height: u64,

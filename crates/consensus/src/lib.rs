@@ -25,6 +25,7 @@ mod proposal_store;
 pub mod recovery;
 mod report;
 mod reputation;
+mod rotation;
 pub mod rules;
 mod safety_store;
 mod signed;
@@ -46,5 +47,6 @@ pub use message::{
 };
 pub use report::{DifferingEntry, DivergenceCause, DivergenceReport, Report, ResultSupport};
 pub use reputation::Score;
+pub use rotation::{RotationCause, TermEnd};
 pub use safety_store::{is_unsigned_amnesiac, read_stored_certificates};
 pub use signed::{Dissent, HandshakeReply, Proposal};

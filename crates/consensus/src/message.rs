@@ -12,8 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Certificates, Complaint, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal, Score,
-    SkipCertificate, Timeout, TimeoutSet, TipReport,
+    Certificates, Complaint, Dissent, Evidence, HandoverCertificate, HandshakeReply, Proposal, RotationCause,
+    Score, SkipCertificate, Timeout, TimeoutSet, TipReport,
 };
 
 /// The most blocks in one `Message::FinalBlocks`.
@@ -165,7 +165,7 @@ pub enum Message {
     /// A verifier asks that the term of `view` end after `CoreConfig::term_us`.
     RotationRequest {
         view: u64,
-        is_leader_slow: bool,
+        cause: RotationCause,
     },
     /// The sequencer of `view` has proposed nothing after `height`, and may now be silent until its next heartbeat.
     Idle {

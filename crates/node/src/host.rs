@@ -182,7 +182,14 @@ impl Host for NodeHost {
         self.shared
             .readable_height
             .send_if_modified(|height| std::mem::replace(height, readable_height) != readable_height);
-        self.shared.status.lock().core = Some(*status);
+        let previous = self.shared.status.lock().core.replace(*status);
+        if let Some((view, reason)) = status.last_term_end
+            && previous.is_none_or(|previous| previous.last_term_end != status.last_term_end)
+        {
+            let reason: &str = reason.into();
+            tracing::info!(view, reason, "the term has ended");
+            self.shared.metrics.ended_terms.get_or_create(&[("reason", reason)]).inc();
+        }
     }
 
     fn observe_input(&mut self, input: &Input) {

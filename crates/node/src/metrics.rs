@@ -101,6 +101,7 @@ pub struct Metrics {
     pub snapshots: Counter,
     pub refusals: Counter,
     pub admitted_envelopes: Counter,
+    pub ended_terms: Family<Labels, Counter>,
     pub reports: Family<Labels, Counter>,
     pub peer_sent_bytes: Family<Labels, Counter>,
     pub consensus_sent_bytes: Family<Labels, Counter>,
@@ -207,6 +208,11 @@ impl Metrics {
                 registry,
                 "overload_refusals",
                 "Envelopes refused because they exceeded their credit",
+            ),
+            ended_terms: register_metric(
+                registry,
+                "ended_terms",
+                "This sequencer's terms, by why they ended",
             ),
             admitted_envelopes: register_metric(
                 registry,

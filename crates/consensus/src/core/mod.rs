@@ -41,7 +41,7 @@ use attestlog_types::{Membership, NodeIndex, Role};
 
 use crate::block_tree::BlockId;
 use crate::safety_store::SafetyWriter;
-use crate::{Action, CoreConfig, Input, Message, Recipients, StateSyncReason, Time};
+use crate::{Action, CoreConfig, Input, Message, Recipients, RotationCause, StateSyncReason, Time};
 use collectors::SiteVerifiers;
 use complaints::LeaderMonitor;
 use context::Context;
@@ -310,11 +310,11 @@ impl Core {
             {
                 self.handle_vote(from, vote, signature)
             }
-            Message::RotationRequest { view, is_leader_slow } if is_to_sequencer => {
-                if is_leader_slow {
+            Message::RotationRequest { view, cause } if is_to_sequencer => {
+                if cause == RotationCause::Slow {
                     self.yielding.record_slow_statement(context, from, view);
                 }
-                self.sequencer.record_rotation_request(protocol, view);
+                self.sequencer.record_rotation_request(context, protocol, from, view, cause);
             }
             Message::Timeout(timeout) if is_to_sequencer => self.handle_timeout(from, *timeout),
             Message::Tips { view, report } if is_to_sequencer => self.record_report(from, view, report),

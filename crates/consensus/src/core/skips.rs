@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use attestlog_types::NodeIndex;
 
 use super::{Context, Core, ProtocolState};
+use crate::rotation::REQUEST_LIFETIME_US;
 use crate::tally::Tally;
 use crate::{Complaint, ComplaintReason, Message, Recipients, SkipCertificate};
 
@@ -13,6 +14,8 @@ use crate::{Complaint, ComplaintReason, Message, Recipients, SkipCertificate};
 pub(super) struct SkippedViews {
     tallies: BTreeMap<u64, Tally<Complaint>>,
     certificates: BTreeMap<u64, SkipCertificate>,
+    /// The period of `REQUEST_LIFETIME_US` whose complaints about an overrun the current view's tally holds.
+    overrun_period: u64,
 }
 
 impl SkippedViews {
@@ -92,11 +95,15 @@ impl ProtocolState {
             .map(|(view, certificate)| (context.committee.get_view_sequencer(*view), certificate.reason))
     }
 
-    /// A verifier whose own machine stalls finds the leader silent too. Over a long term, such complaints would add up to a quorum.
-    pub fn discard_silence_complaints(&mut self, context: &Context) {
+    /// A verifier whose own machine stalls finds the leader silent or slow too. Over a long term, such complaints would
+    /// add up to a quorum. Those about an overrun are repeated while their cause lasts.
+    pub fn discard_transient_complaints(&mut self, context: &Context) {
+        let period = context.clock.get_now_us() / REQUEST_LIFETIME_US;
+        let is_new_period = std::mem::replace(&mut self.skips.overrun_period, period) != period;
         let Some(tally) = self.skips.tallies.get_mut(&self.rules.get_view()) else { return };
         for (verifier, complaint) in std::mem::take(tally).iter_signatures() {
-            if complaint.reason != ComplaintReason::Silent {
+            let is_expired = is_new_period && complaint.reason == ComplaintReason::Overrun;
+            if complaint.reason != ComplaintReason::Silent && !is_expired {
                 tally.add_signature(&context.committee, verifier, complaint);
             }
         }

@@ -63,6 +63,7 @@ impl Core {
             successor: builders.next(),
             is_yielding: protocol.is_yielding(context.node),
             leading: self.sequencer.get_stage().is_some_and(|stage| !matches!(stage, Stage::Ended)),
+            last_term_end: self.sequencer.last_term_end,
             amnesiac,
             final_height,
             certified_height,

@@ -449,13 +449,9 @@ fn create_vote(phase: Phase, target: ViewBlock<Hash>) -> Vote {
 }
 
 /// No message extends this. It leaves a view as long for its first finality as the progress timer can.
-fn get_term_deadline_us(
-    context: &Context,
-    protocol: &ProtocolState,
-    monitor: &LeaderMonitor,
-    progress_timeout_us: u64,
-) -> u64 {
-    let term_limit_us = monitor.get_term_us(context, protocol).saturating_add(context.config.term_grace_us);
+fn get_term_deadline_us(context: &Context, protocol: &ProtocolState, progress_timeout_us: u64) -> u64 {
+    let term_us = context.config.long_term_us.max(context.config.term_us);
+    let term_limit_us = term_us.saturating_add(context.config.term_grace_us);
     let first_finality_limit_us = 2 * context.config.progress_timeout_us + progress_timeout_us;
     protocol.view.entered_us.saturating_add(term_limit_us.max(first_finality_limit_us))
 }
@@ -534,8 +530,7 @@ impl Core {
         let short_limit_us =
             self.overdue.find_short_term_end_us(context, protocol).map(|end_us| end_us + grace_us);
         let has_overrun = context.clock.poll_deadline(
-            get_term_deadline_us(context, protocol, &self.monitor, timeout_us)
-                .min(short_limit_us.unwrap_or(u64::MAX)),
+            get_term_deadline_us(context, protocol, timeout_us).min(short_limit_us.unwrap_or(u64::MAX)),
         );
         let is_excused =
             short_limit_us.is_some() && self.overdue.has_unconfirmed_starvation(context, protocol);

@@ -64,7 +64,7 @@ impl ProtocolState {
             self.view.progress_us = context.clock.get_now_us();
             self.view.failed_view_count = 0;
             self.view.has_finality = true;
-            self.discard_silence_complaints(context);
+            self.discard_transient_complaints(context);
         }
     }
 

@@ -1,15 +1,18 @@
 //! Long terms, and sequencers that find themselves slow.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use attestlog_consensus::{ComplaintReason, CoreConfig, Input, Message, OverdueEnvelope};
+use attestlog_consensus::{
+    ComplaintReason, CoreConfig, Input, Message, OverdueEnvelope, RotationCause, TermEnd,
+};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::{NodeIndex, Operation, TransferId};
 
 use crate::cluster::{Cluster, MS, SECOND};
 use crate::reputation::{delay_locks, find_skip_reason};
+use crate::restart::wipe_node;
 
 /// Returns a cluster at the start of its first long term.
 fn start_long_terms(load_interval_us: u64) -> Cluster {
@@ -171,14 +174,65 @@ fn verifiers_that_miss_the_leader_at_different_times_skip_no_view() {
 }
 
 #[test]
-fn restarted_verifier_shortens_the_terms_of_one_cycle() {
+fn restarted_verifier_ends_one_term() {
     let mut cluster = start_long_terms(50 * MS);
-    let view = cluster.get_view();
+    let (leader, view) = (cluster.get_sequencer(0), cluster.get_view());
     cluster.kill_node(0);
     cluster.start_node(0);
     cluster.wait_until(500 * MS, |cluster| cluster.get_status(0).voting);
     cluster.run_for(15 * SECOND);
-    assert_eq!(cluster.get_view(), view + 6);
+    assert_eq!(cluster.get_view(), view + 1);
+    assert_eq!(cluster.get_status(leader).last_term_end, Some((view, TermEnd::Timeout)));
+}
+
+#[test]
+fn wiped_verifier_ends_two_terms() {
+    let mut cluster = start_long_terms(50 * MS);
+    let (leader, view) = (cluster.get_sequencer(0), cluster.get_view());
+    wipe_node(&mut cluster, 0);
+    cluster.wait_until(5 * SECOND, |cluster| cluster.get_status(0).voting);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.get_view(), view + 2);
+    assert_eq!(cluster.get_status(leader).last_term_end, Some((view, TermEnd::Fence)));
+}
+
+/// Delays the locks of every leader, as `verifier` sees them, for `duration_us`.
+fn delay_locks_to_verifier(cluster: &mut Cluster, verifier: NodeIndex, duration_us: u64) {
+    cluster.get_extra_delay_us = Box::new(move |_, to, message| {
+        u64::from(to == verifier && matches!(message, Message::Certificate(_))) * 40 * MS
+    });
+    cluster.run_for(duration_us);
+    cluster.get_extra_delay_us = Box::new(|_, _, _| 0);
+}
+
+#[test]
+fn verifiers_that_find_the_leader_slow_at_different_times_end_no_term() {
+    let mut cluster = start_long_terms(50 * MS);
+    let view = cluster.get_view();
+    let requesters = Rc::new(RefCell::new(BTreeSet::new()));
+    let recorded = requesters.clone();
+    cluster.filter = Box::new(move |from, _, message| {
+        if matches!(message, Message::RotationRequest { cause: RotationCause::Slow, .. }) {
+            recorded.borrow_mut().insert(from);
+        }
+        true
+    });
+    for verifier in 0..4 {
+        delay_locks_to_verifier(&mut cluster, verifier, 4 * SECOND);
+        cluster.run_for(4 * SECOND);
+    }
+    assert_eq!((requesters.borrow().len(), cluster.get_view()), (4, view));
+}
+
+#[test]
+fn slow_leader_that_ignores_the_requests_loses_its_term_within_four_seconds() {
+    let mut cluster = start_long_terms(50 * MS);
+    cluster.run_for(5 * SECOND);
+    let (leader, view) = (cluster.get_sequencer(0), cluster.get_view());
+    cluster.filter =
+        Box::new(move |_, to, message| to != leader || !matches!(message, Message::RotationRequest { .. }));
+    delay_locks(&mut cluster, leader, 40 * MS);
+    cluster.wait_until(4 * SECOND, |cluster| cluster.get_view() > view);
 }
 
 /// Stalls the leader for 8 s. It may yield once, in the first 2 s.

@@ -1,6 +1,6 @@
 //! Lies about stalls and declines, which Byzantine nodes add to any behavior.
 
-use attestlog_consensus::{Message, Score};
+use attestlog_consensus::{Message, RotationCause, Score};
 use attestlog_types::NodeIndex;
 
 use crate::MILLISECOND;
@@ -29,7 +29,7 @@ impl ScoreLie {
                 };
                 *score = Score { stall_cost, delay_us: stall_cost, can_lead: true, is_yielding };
             }
-            (Self::AttractTurns, Message::RotationRequest { is_leader_slow, .. }) => *is_leader_slow = true,
+            (Self::AttractTurns, Message::RotationRequest { cause, .. }) => *cause = RotationCause::Slow,
             // Prompt replies between the late ones keep the verifier's shortest round trip low.
             (Self::AttractTurns, Message::ProbeReply { .. }) if now_us / (200 * MILLISECOND) % 2 == 1 => {
                 return 40 * MILLISECOND;
