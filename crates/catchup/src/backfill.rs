@@ -128,7 +128,7 @@ impl Backfill {
         requests: &mut Requests,
     ) -> Result<(), CatchUpError> {
         let (reader, now_us) = (resources.replica.chain.get_reader(), requests.get_now_us());
-        let gaps = reader.list_missing_ranges();
+        let gaps = reader.list_backfill_ranges();
         self.failures.retain(|height, failure| {
             let gap = gaps.iter().find(|gap| gap.end() == height);
             gap.inspect(|gap| failure.first_height = *gap.start()).is_some()
@@ -272,10 +272,6 @@ impl Backfill {
         let (first_height, last_height) = self.heights.clone().into_inner();
         let previous = self.failures.get(&last_height);
         match error {
-            // The first failure can be due to connections that are not open yet.
-            CatchUpError::BlockUnavailable { height } if previous.is_some() => {
-                resources.maintenance.record_unavailable_height(*height)
-            }
             CatchUpError::BlockUnavailable { .. } => tracing::info!(%error, "postponed the backfill"),
             _ => tracing::error!(%error, "cannot backfill the log"),
         }

@@ -5,7 +5,6 @@
 //! in, and disk access is synchronous. So the node and the simulator run the same code.
 
 mod anchor_search;
-mod archive_server;
 mod assembly;
 mod backfill;
 mod catch_up;

@@ -6,7 +6,6 @@ use attestlog_types::wire::{Answer, BlockSelector, Query};
 use attestlog_types::{Certificate, Header, NodeIndex};
 use bytes::Bytes;
 
-use crate::archive_server::answer_from_archive;
 use crate::message::{MAX_REPLY_BLOCKS, MAX_REPLY_BYTES};
 use crate::{HoldingStatement, SyncReply, SyncRequest};
 
@@ -22,13 +21,6 @@ pub fn answer_request(replica: &Replica, peer: NodeIndex, request: &SyncRequest,
     if is_forked && !matches!(request, SyncRequest::Holdings { .. }) {
         return SyncReply::Unavailable;
     }
-    match answer_from_log(replica, peer, request, now_us) {
-        SyncReply::Unavailable => answer_from_archive(replica.chain.get_reader(), request),
-        reply => reply,
-    }
-}
-
-fn answer_from_log(replica: &Replica, peer: NodeIndex, request: &SyncRequest, now_us: u64) -> SyncReply {
     let query = match *request {
         SyncRequest::Head => Query::Finality(BlockSelector::Latest),
         SyncRequest::Manifest { height } => Query::StateManifest { height: Some(height) },

@@ -167,9 +167,6 @@ impl StateSync {
             }
             status => status,
         };
-        if matches!(&status, Err(CatchUpError::Storage(error)) if error.is_disk_full()) {
-            resources.maintenance.resume_archiving();
-        }
         let has_no_offer = matches!(status, Err(CatchUpError::NoTarget { .. }));
         let status = status.inspect_err(|error| self.schedule_retry(error, requests));
         if has_no_offer && self.failure_count.is_multiple_of(RELOAD_FAILURE_COUNT) {

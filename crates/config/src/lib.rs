@@ -21,8 +21,8 @@ pub use epoch_files::load_epoch_chain;
 pub use genesis_files::{GenesisAccounts, load_genesis_file, read_genesis_accounts};
 pub use local_path::check_local_path;
 pub use settings::{
-    GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS, check_duration,
-    check_range, get_worker_thread_count, parse_delay, parse_timeout,
+    ArchiveConfig, GatewayConfig, HttpConfig, ListenConfig, NodeConfig, TuningConfig, WORKER_THREADS,
+    check_duration, check_range, get_worker_thread_count, parse_delay, parse_timeout,
 };
 pub use token_grant::{DEFAULT_KEY_NAMESPACE, Scope, TokenGrant};
 pub use tokens::{TOKEN_RELOAD_INTERVAL, TokenFile, TokenRecord, TokenStore};

@@ -1,5 +1,6 @@
 //! The settings of one process: `node.toml` and `gateway.toml`.
 
+mod archives;
 mod validation;
 
 use std::net::SocketAddr;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use attestlog_network::DisseminationConfig;
 use serde::{Deserialize, Serialize};
 
+pub use archives::ArchiveConfig;
 pub use validation::{WORKER_THREADS, check_duration, check_range, parse_delay, parse_timeout};
 
 /// `node.toml`. Loading resolves relative paths against the cluster directory.
@@ -23,7 +25,17 @@ pub struct NodeConfig {
     /// Sealed blocks older than this leave the data directory. `None` keeps every block.
     #[serde(with = "humantime_serde")]
     pub retention: Option<Duration>,
-    /// Receives the blocks that `retention` removes.
+    /// Directories or `s3://BUCKET/PREFIX`. The node prunes only what it has read back from all of them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub writes_archives: bool,
+    /// How many archives `retention` needs: by default 2, or 1 with `archive_directory`.
+    pub min_archive_count: Option<usize>,
+    /// How often a writer archives the state.
+    #[serde(with = "humantime_serde")]
+    pub archive_snapshot_interval: Option<Duration>,
+    /// One more archive, which the node writes whatever `writes_archives` says.
     pub archive_directory: Option<PathBuf>,
     pub listen: ListenConfig,
     pub http: HttpConfig,

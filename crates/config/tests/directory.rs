@@ -46,7 +46,7 @@ fn settings_have_defaults_and_resolve_relative_paths() {
     let (root, directory) = create_directory();
     assert_eq!(directory.get_data_directory("verifier-0").unwrap(), root.path().join("data/verifier-0"));
 
-    let text = "data_directory = 'disk'\nretention = '2days'\n[tuning]\n";
+    let text = "data_directory = 'disk'\nretention = '2days'\narchives = ['a', 's3://b']\n[tuning]\n";
     files::write_file(&directory.get_node_config_path("verifier-0"), text).unwrap();
     assert_eq!(directory.get_data_directory("verifier-0").unwrap(), root.path().join("disk"));
     assert_eq!(
@@ -63,7 +63,16 @@ fn invalid_settings_name_the_file_and_the_field() {
         ("worker_threads = 0", "worker_threads"),
         ("worker_threads = 100000", "worker_threads is 100000, but must be from 1 to 1024"),
         ("retention = '0s'", "retention"),
-        ("archive_directory = 'archive'", "unless retention is set"),
+        ("retention = '1h'", "min_archive_count = 0"),
+        ("retention = '1h'\narchives = ['a']", "min_archive_count = 1"),
+        ("retention = '1h'\narchive_directory = 'a'\nmin_archive_count = 2", "needs 2 archives"),
+        ("archives = ['a', './a/']", "twice"),
+        ("archives = ['s3://bucket/a', 'S3://bucket/a/b/']", "one inside the other"),
+        ("archives = ['gs://bucket']", "a directory or s3://BUCKET/PREFIX"),
+        ("archives = ['']", "a directory or s3://BUCKET/PREFIX"),
+        ("archives = ['data/verifier-0/archive']", "outside data_directory"),
+        ("writes_archives = true", "archives is empty"),
+        ("archive_snapshot_interval = '1ms'", "archive_snapshot_interval is 1ms"),
         ("retention = '1h'\narchive_directory = 'data/verifier-0/archive'", "outside data_directory"),
         ("data_directory = 'nodes'", "must not contain the node's key"),
         ("listen.peer = '127.0.0.1:0'", "the port of listen.peer is 0"),

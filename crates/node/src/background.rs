@@ -21,7 +21,6 @@ const CHUNK_DELAY: Duration = Duration::from_millis(10);
 const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
 
 pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
-    maintenance.delay_archiving();
     directory_watch::watch_data_directory(shared)?;
     peer_lifetimes::record_peer_lifetimes(shared)?;
     shared.spawn_thread("maintenance", move |_| {

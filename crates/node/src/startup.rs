@@ -1,5 +1,6 @@
 //! Opens the store, recovers the state and starts every thread.
 
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,7 +16,8 @@ use attestlog_ledger::{Ledger, LedgerConfig, StateError, check_address_space};
 use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
 use attestlog_storage::{
-    RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
+    ObjectLimits, RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store,
+    open_store,
 };
 use attestlog_types::Role;
 use tokio::runtime::{Builder, Runtime};
@@ -219,9 +221,18 @@ fn run_while_polling_runtime(runtime: &Runtime, work: impl FnOnce() + Send) {
 }
 
 pub fn create_storage_config(config: &NodeConfig) -> StorageConfig {
-    let archive_directory = config.archive_directory.clone();
-    let retention = config.retention.map(|max_age| RetentionConfig { max_age, archive_directory });
-    StorageConfig { retention, ..StorageConfig::default() }
+    let has_archives = !config.list_archives().is_empty();
+    let retention = config.retention.map(|max_age| RetentionConfig { max_age, has_archives });
+    let convert_duration =
+        |duration: Duration| NonZeroU64::new(duration.as_micros() as u64).unwrap_or(NonZeroU64::MIN);
+    let defaults = ObjectLimits::default();
+    let object_limits = ObjectLimits {
+        // Otherwise an expired block would wait for the end of its object.
+        duration_us: config.retention.map_or(NonZeroU64::MAX, convert_duration).min(defaults.duration_us),
+        snapshot_interval_us: convert_duration(config.get_archive_snapshot_interval()),
+        ..defaults
+    };
+    StorageConfig { retention, object_limits, ..StorageConfig::default() }
 }
 
 fn create_thread_pool(name: &'static str, thread_count: usize) -> Result<Option<Arc<rayon::ThreadPool>>> {

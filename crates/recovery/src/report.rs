@@ -60,7 +60,7 @@ impl NodeReport {
                 .collect(),
             blocks: blocks.collect(),
             executable_ranges,
-            archive_height: reader.read_archive_height()?,
+            archive_height: reader.get_archive_height(),
             fork_height: reader.get_fork_height(),
             can_vote: can_vote(&state, incarnation),
             disk_nonce: read_disk_nonce(&state),

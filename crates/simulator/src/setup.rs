@@ -131,7 +131,7 @@ impl Setup {
 
     pub(crate) fn create_storage_config(&self, seed: u64) -> StorageConfig {
         let create_retention =
-            |age_us| RetentionConfig { max_age: Duration::from_micros(age_us), archive_directory: None };
+            |age_us| RetentionConfig { max_age: Duration::from_micros(age_us), has_archives: false };
         let mut config = StorageConfig::new_small(seed);
         if self.traffic.is_some() {
             // Compressing and merging small files would dominate the wall time.

@@ -1,6 +1,7 @@
 //! Settings of a store. None of them changes the format, so each may differ between starts.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ pub struct StorageConfig {
     pub object_limits: ObjectLimits,
     /// The total size of the read caches, and also the limit on the blocks that wait in memory to be sealed.
     pub cache_bytes: usize,
-    /// The limit on each of pre-zeroing, merging and copying to the archive directory.
+    /// The limit on each of pre-zeroing and merging.
     pub background_bytes_per_second: u64,
     pub scrub_bytes_per_second: u64,
     /// The pause between the scrubber's passes over the segments, and between those over the snapshots.
@@ -33,6 +34,8 @@ pub struct StorageConfig {
     pub snapshot_count: usize,
     /// `None` keeps the whole log.
     pub retention: Option<RetentionConfig>,
+    /// Stands for [`crate::ArchivedHeights::prunable`] in a start that must prune first because the disk is full.
+    pub prunable_at_start: Vec<RangeInclusive<u64>>,
     /// A file outside the data directory that records the journal's end, and so exposes an older copy of the directory.
     pub watermark: Option<WatermarkConfig>,
 }
@@ -46,12 +49,12 @@ pub struct WatermarkConfig {
     pub is_unsigned_amnesiac: UnsignedAmnesiaPredicate,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct RetentionConfig {
     /// Segments whose blocks are all older than this, relative to the final block, are pruned.
     pub max_age: Duration,
-    /// Receives each segment before it is pruned. Without one, pruned segments are deleted.
-    pub archive_directory: Option<PathBuf>,
+    /// If so, only [`crate::ArchivedHeights::prunable`] is pruned. Otherwise expired blocks are discarded.
+    pub has_archives: bool,
 }
 
 impl Default for StorageConfig {
@@ -69,6 +72,7 @@ impl Default for StorageConfig {
             scrub_interval: Duration::from_secs(60),
             snapshot_count: 2,
             retention: None,
+            prunable_at_start: Vec::new(),
             watermark: None,
         }
     }

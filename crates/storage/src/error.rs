@@ -37,9 +37,6 @@ pub enum StorageError {
     #[error("{} already holds a log; expected an empty directory", path.display())]
     NotEmpty { path: PathBuf },
 
-    #[error("the archive {} holds another block at height {height} than the log, as after a restore to below it; keep that directory, and restart the node with an empty archive_directory", path.display())]
-    ForeignArchive { path: PathBuf, height: u64 },
-
     #[error("{} holds no log", path.display())]
     NoLog { path: PathBuf },
 

@@ -1,29 +1,20 @@
 //! Which blocks the log holds, lacks and has given up on purpose.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use attestlog_types::holdings::{
     Holdings, LogStart, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, subtract_ranges,
 };
-use attestlog_types::record::DiskCondition;
-use attestlog_types::{Certificate, Genesis, Hash, Header};
-use bytes::Bytes;
+use attestlog_types::{Genesis, Hash};
 
 use crate::catalog::HeldRange;
-use crate::config::RetentionConfig;
 use crate::error::StorageError;
 use crate::log::LogState;
-use crate::maintenance::ArchiveSegments;
 use crate::reader::LogReader;
 
 /// What the node's configuration and its operator say about old blocks.
 #[derive(Default)]
 pub(crate) struct HistoryPolicy {
-    max_age: Option<Duration>,
-    archive: Option<ArchiveSegments>,
-    /// The blocks of `archive` that belong to this log.
-    archived_ranges: Vec<HeldRange>,
     pub accepted_losses: Vec<RangeInclusive<u64>>,
     /// See [`LogReader::record_discarded_height`].
     pub discarded_height: Option<u64>,
@@ -31,65 +22,12 @@ pub(crate) struct HistoryPolicy {
     unobtainable_ranges: Vec<RangeInclusive<u64>>,
     /// The heights of the segments that were renamed after a read error.
     pub quarantined_ranges: Vec<RangeInclusive<u64>>,
-    /// Every height that the archive has had a file for.
-    pub listed_archive_ranges: Vec<RangeInclusive<u64>>,
-}
-
-impl HistoryPolicy {
-    pub fn set_archive(&mut self, archive: ArchiveSegments, confirmed_ranges: Vec<HeldRange>) {
-        (self.archive, self.archived_ranges) = (Some(archive), confirmed_ranges);
-    }
-
-    fn find_lifetime_ms(&self) -> Option<u64> {
-        let max_age = self.max_age.filter(|_| self.archive.is_none())?;
-        Some(max_age.as_millis().min((PERMANENT_LIFETIME_MS - 1).into()) as u64)
-    }
 }
 
 impl LogState {
-    /// The stored `pruned_height` is the result of an earlier retention, or that of a backup's source. This
-    /// resets it if `retention` keeps more, so that the pruned blocks count as missing and are backfilled.
-    pub fn apply_retention(&mut self, retention: Option<&RetentionConfig>, disk: DiskCondition) {
-        self.policy.max_age = retention.map(|retention| retention.max_age);
-        let keeps_more = self.compute_expiry_us().is_none_or(|expiry_us| {
-            let first_range = self.compute_ranges().first().copied();
-            disk == DiskCondition::Restored
-                && first_range.is_none_or(|range| range.first_timestamp_us > expiry_us)
-        });
-        if keeps_more {
-            self.pruned_height = 0;
-        }
-    }
-
-    /// Returns the timestamp before which blocks have expired, or `None` without retention.
-    pub fn compute_expiry_us(&self) -> Option<u64> {
-        let max_age_us = u64::try_from(self.policy.max_age?.as_micros()).unwrap_or(u64::MAX);
-        Some(self.chain.get_tip().header.timestamp_us.saturating_sub(max_age_us))
-    }
-
-    /// Returns the heights that need no backfill, because they would only be archived again.
-    pub fn list_expired_archived_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let expiry_us = self.compute_expiry_us().unwrap_or(0);
-        let ranges = self.policy.archived_ranges.iter().filter(|range| range.last_timestamp_us < expiry_us);
-        ranges.map(HeldRange::get_heights).collect()
-    }
-
-    /// Returns the heights that were pruned, precede an expired range, or were accepted as lost. A new or wiped node
-    /// cannot fetch the blocks that its peers have pruned, and may not prune for a long time itself.
-    pub fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let (ranges, expiry_us) = (self.compute_ranges(), self.compute_expiry_us().unwrap_or(0));
-        let expired_range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us);
-        let expired_height = expired_range.map_or(0, |range| range.first_height.saturating_sub(1));
-        let old_heights = 0..=self.pruned_height.max(expired_height);
-        let given_up = self.policy.accepted_losses.iter().cloned().chain([old_heights]);
-        subtract_ranges(given_up.chain(self.list_expired_archived_ranges()), [])
-    }
-
-    pub fn list_missing_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {
-        let gaps = self.compute_gaps(genesis).into_iter();
-        let clipped =
-            gaps.map(|(heights, _)| (self.pruned_height + 1).max(*heights.start())..=*heights.end());
-        subtract_ranges(clipped, self.list_expired_archived_ranges())
+    fn find_lifetime_ms(&self) -> Option<u64> {
+        let retention = self.retention.filter(|retention| !retention.has_archives)?;
+        Some(retention.max_age.as_millis().min((PERMANENT_LIFETIME_MS - 1).into()) as u64)
     }
 
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
@@ -127,13 +65,11 @@ impl LogReader {
             durable_height: state.durable_height,
             final_timestamp_us: state.chain.get_tip().header.timestamp_us,
             held_ranges: limit_ranges(subtract_ranges(ranges.iter().map(HeldRange::get_heights), excluded)),
-            archived_ranges: limit_ranges(
-                state.policy.archived_ranges.iter().map(HeldRange::get_heights).collect(),
-            ),
+            archived_ranges: limit_ranges(state.archived.stored.clone()),
             accepted_losses: limit_ranges(state.policy.accepted_losses.clone()),
             has_retention: expiry_us.is_some(),
             expired_height: state.pruned_height,
-            lifetime_ms: state.policy.find_lifetime_ms(),
+            lifetime_ms: state.find_lifetime_ms(),
             unreadable_ranges: Vec::new(),
             awaited_ranges: limit_ranges(awaited_ranges),
             log_start: None,
@@ -147,7 +83,7 @@ impl LogReader {
             timestamp_us: range.first_timestamp_us,
         });
         let policy = &state.policy;
-        let file_ranges = [&damaged_ranges, &policy.quarantined_ranges, &policy.listed_archive_ranges];
+        let file_ranges = [&damaged_ranges, &policy.quarantined_ranges, &Vec::new()];
         let settled = [&holdings.held_ranges, &holdings.archived_ranges, &policy.accepted_losses];
         let flatten = |lists: [&Vec<_>; 3]| lists.into_iter().flatten().cloned().collect::<Vec<_>>();
         holdings.unreadable_ranges = limit_ranges(subtract_ranges(flatten(file_ranges), flatten(settled)));
@@ -165,33 +101,6 @@ impl LogReader {
     fn find_expired_height(&self, ranges: &[HeldRange], expiry_us: u64) -> Option<u64> {
         let range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us)?;
         Some(range.last_height.min(self.find_height_by_time(expiry_us).ok()?? - 1))
-    }
-
-    /// Returns the last height in the archive, or 0. After a restore, that block may be above the final one.
-    pub fn read_archive_height(&self) -> crate::Result<u64> {
-        let Some(archive) = self.log.state.read().policy.archive.clone() else { return Ok(0) };
-        Ok(crate::catalog::list_segments(&archive.directory)?
-            .current
-            .last()
-            .map_or(0, |range| range.last_height))
-    }
-
-    /// Returns the archived blocks from `last_height` down, with their kept certificates, up to the first that is
-    /// absent or unreadable.
-    pub fn iter_archived_blocks(
-        &self,
-        last_height: u64,
-    ) -> impl Iterator<Item = (Bytes, Option<Certificate>)> {
-        let policy = &self.log.state.read().policy;
-        let is_confirmed =
-            policy.archived_ranges.iter().any(|range| range.get_heights().contains(&last_height));
-        let (archive, mut height) = (policy.archive.clone().filter(|_| is_confirmed), last_height);
-        let read_frame = move || {
-            let blocks = archive.as_ref()?.read_frame(height).ok()?;
-            height -= blocks.len() as u64;
-            Some(blocks.into_iter().rev())
-        };
-        std::iter::from_fn(read_frame).flatten()
     }
 
     /// Records that the other nodes have discarded the blocks up to `height` on purpose, and that no copy exists.
@@ -221,17 +130,11 @@ impl LogReader {
         self.log.state.read().list_awaited_ranges(&self.log.genesis)
     }
 
-    /// Returns the hash of the final block at `height` from its header, or from its child in the log or the archive.
+    /// Returns the hash of the final block at `height` from its header, or from its child.
     pub fn read_block_hash(&self, height: u64) -> crate::Result<Hash> {
-        let child_height = height.saturating_add(1);
-        let read_archived_child = |error| {
-            let (block, _) = self.iter_archived_blocks(child_height).next().ok_or(error)?;
-            Header::decode(&mut &block[..]).map_err(|_| StorageError::NotHeld { height: child_height })
-        };
-        let read_child = || self.read_header(child_height).or_else(read_archived_child);
         self.read_header(height)
             .map(|header| header.compute_hash())
-            .or_else(|_| Ok(read_child()?.parent_hash))
+            .or_else(|_| Ok(self.read_header(height.saturating_add(1))?.parent_hash))
     }
 
     /// Counts the final blocks that are missing or damaged, except those of `is_permanent_absence`.

@@ -21,6 +21,7 @@ mod log;
 mod maintenance;
 mod manifest;
 mod reader;
+mod retention;
 mod seal_queue;
 mod segment;
 mod snapshot;
@@ -50,5 +51,6 @@ pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem}
 pub use journal::JournalWriter;
 pub use maintenance::Maintenance;
 pub use reader::{LogReader, SealedUntil};
+pub use retention::ArchivedHeights;
 pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
 pub use store::{Store, initialize_store, open_store, remove_unused_store};

@@ -15,11 +15,13 @@ use parking_lot::{Mutex, RwLock};
 use crate::cache::Cache;
 use crate::catalog::{Catalog, HeldRange, SEGMENT_DIRECTORY, Segment, coalesce_ranges, list_segments};
 use crate::chain::{BlockSource, Chain, ChainEntry};
+use crate::config::RetentionConfig;
 use crate::epochs::read_epochs;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, DirectoryLock, OpenMode};
 use crate::holdings::HistoryPolicy;
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
+use crate::retention::ArchivedHeights;
 use crate::seal_queue::SealQueue;
 use crate::segment::{FrameHeaders, SegmentFile};
 
@@ -55,6 +57,8 @@ pub(crate) struct LogState {
     pub condition: Condition,
     pub safety: BTreeMap<u8, Bytes>,
     pub policy: HistoryPolicy,
+    pub retention: Option<RetentionConfig>,
+    pub archived: ArchivedHeights,
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
     /// The final height at the start, or of a later checkpoint. The ledger was restored at or below
@@ -106,6 +110,8 @@ impl LogState {
             condition: manifest.initial_condition,
             safety: BTreeMap::new(),
             policy: HistoryPolicy::default(),
+            retention: None,
+            archived: ArchivedHeights::default(),
             damage: BTreeMap::new(),
             damaged_segments: Vec::new(),
             fork_height: None,

@@ -67,11 +67,6 @@ impl LogReader {
         self.log.state.read().pruned_height
     }
 
-    /// Returns the heights to backfill: final, not held, and not pruned by retention.
-    pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        self.log.state.read().list_missing_ranges(&self.log.genesis)
-    }
-
     /// Returns the heights that reads or the scrubber found damaged, and that are not repaired yet.
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
         self.log.state.read().list_damaged_ranges()

@@ -97,13 +97,14 @@ fn open_directory(
     let journal_end = replay.get_journal_end();
     let mut state = LogState::new(replay.chain, &segments, &manifest);
     (state.condition, state.safety) = (replay.carried.condition, replay.carried.safety);
-    state.apply_retention(config.retention.as_ref(), state.condition.into());
+    state.apply_retention(config.retention, state.condition.into());
     let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
     log.check_released_recovery()?;
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
     // Pruning writes the manifest, whose loss is evidence that the journal has yet to record.
     if prunes_first && !is_manifest_lost {
         let reader = LogReader { log: log.clone() };
+        log.state.write().archived.prunable.clone_from(&config.prunable_at_start);
         Maintenance::new(reader, files.clone(), snapshots.clone(), manifest.clone(), config.clone())?
             .prune_all()?;
     }

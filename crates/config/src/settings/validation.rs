@@ -62,6 +62,7 @@ impl NodeConfig {
         check_duration("retention", self.retention, SECOND..=100 * YEAR)?;
         resolve_path(root, "data_directory", &mut self.data_directory)?;
         resolve_path(root, "archive_directory", &mut self.archive_directory)?;
+        self.resolve_archives(root)?;
         self.validate_directories(root, name)?;
         self.listen.validate()?;
         self.tuning.validate()?;
@@ -73,24 +74,13 @@ impl NodeConfig {
         let resolve_links = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
         let data_directory =
             self.data_directory.clone().unwrap_or_else(|| get_default_data_directory(root, name));
-        let is_inside = |path: &Path| {
-            path.starts_with(&data_directory)
-                || resolve_links(path).starts_with(resolve_links(&data_directory))
-        };
+        let node_directory = root.join("nodes").join(name);
         ensure!(
-            !is_inside(&root.join("nodes").join(name)),
+            !node_directory.starts_with(&data_directory)
+                && !resolve_links(&node_directory).starts_with(resolve_links(&data_directory)),
             "data_directory is {data_directory:?}, but must not contain the node's key and settings"
         );
-        let Some(archive_directory) = &self.archive_directory else { return Ok(()) };
-        ensure!(
-            self.retention.is_some(),
-            "archive_directory is {archive_directory:?}, but receives nothing unless retention is set"
-        );
-        ensure!(
-            !is_inside(archive_directory),
-            "archive_directory is {archive_directory:?}, but must lie outside data_directory {data_directory:?}"
-        );
-        Ok(())
+        self.validate_archives(&data_directory)
     }
 }
 

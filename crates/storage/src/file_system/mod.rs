@@ -5,7 +5,6 @@ mod aligned;
 mod memory;
 mod real;
 mod sequential;
-mod timeout;
 
 use std::any::Any;
 use std::io;
@@ -51,10 +50,6 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     /// Locks the directory until the result is dropped. Returns `None` if it is locked already.
     fn lock_directory(&self, path: &Path) -> io::Result<Option<DirectoryLock>>;
-    /// Returns a view whose calls fail instead of blocking for good, unless this file system never blocks.
-    fn create_timeout_view(&self) -> io::Result<Option<Arc<dyn FileSystem>>> {
-        Ok(None)
-    }
 }
 
 /// An exclusive lock on a directory, released on drop.
@@ -120,19 +115,8 @@ impl Directory {
         Self { file_system, path: path.to_owned() }
     }
 
-    /// Returns another directory of the same file system.
-    pub fn with_path(&self, path: &Path) -> Self {
-        Self::new(self.file_system.clone(), path)
-    }
-
-    /// See [`FileSystem::create_timeout_view`].
-    pub fn with_timeout(self) -> Result<Self> {
-        let view = self.file_system.create_timeout_view().with_path("open", &self.path)?;
-        Ok(Self { file_system: view.unwrap_or(self.file_system), ..self })
-    }
-
     pub fn join(&self, name: &str) -> Self {
-        self.with_path(&self.path.join(name))
+        Self::new(self.file_system.clone(), &self.path.join(name))
     }
 
     pub fn create(&self) -> Result<()> {

@@ -26,9 +26,6 @@ struct RealFile {
     is_direct: bool,
 }
 
-/// Far above the time of one call on a working volume. No call transfers more than a few megabytes.
-const CALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(20);
-
 struct LockedDirectory(fs::File);
 
 impl Drop for LockedDirectory {
@@ -39,10 +36,6 @@ impl Drop for LockedDirectory {
 }
 
 impl FileSystem for RealFileSystem {
-    fn create_timeout_view(&self) -> io::Result<Option<Arc<dyn FileSystem>>> {
-        Ok(Some(Arc::new(super::timeout::TimeoutFileSystem::new(Arc::new(Self), CALL_TIMEOUT)?)))
-    }
-
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let creates = mode == OpenMode::CreateDirect;
         let mut options = OpenOptions::new();

@@ -1,6 +1,5 @@
 //! Background work on a store, in bounded steps that a thread of the caller runs.
 
-mod archive_directory;
 mod import;
 mod merge;
 mod prune;
@@ -14,7 +13,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use archive_directory::ArchiveSegments;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Certificate, EncodedBlock};
 use parking_lot::Mutex;
@@ -35,14 +33,11 @@ const IDLE_PAUSE: Duration = Duration::from_millis(50);
 /// Leaves the disk and the core to others between two steps of a sealing backlog.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(2);
 
-/// A task that failed waits this long, so that for example a full archive disk cannot starve sealing.
+/// A task that failed waits this long, so that for example a failing merge cannot starve sealing.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// A scrubber waits this long after damage, so that it does not condemn every file during an outage of the disk.
 const DAMAGE_PAUSE: Duration = Duration::from_millis(500);
-
-/// Expired blocks pass through the data directory to the archive in parts of this size, two at a time.
-const ARCHIVED_PART_BYTES: usize = 7 << 20;
 
 /// Pre-zeroes, seals, merges, scrubs, repairs and prunes. Clones share one lock, which the journal
 /// writer and the readers never take.
@@ -115,7 +110,6 @@ struct Tasks {
     merger: merge::Merger,
     scrubber: scrub::Scrubber,
     snapshot_scrubber: scrub_snapshots::SnapshotScrubber,
-    pruner: prune::Pruner,
     quarantine: quarantine::QuarantineReader,
     zero_timer: Timer,
     repair_timer: Timer,
@@ -125,8 +119,6 @@ struct Tasks {
     prune_timer: Timer,
     quarantine_timer: Timer,
     listing_timer: Timer,
-    archive_listing_timer: Timer,
-    archive_scrub_timer: Timer,
 }
 
 impl Maintenance {
@@ -141,14 +133,13 @@ impl Maintenance {
         config: StorageConfig,
     ) -> Result<Self> {
         let (log, config) = (reader.log.clone(), Arc::new(config));
-        let mut context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
+        let context = Context { reader: reader.clone(), log, config, journal_files, snapshots, manifest };
         context.set_aside_replaced_downloads()?;
         let tasks = Tasks {
             sealer: seal::Sealer::new(&context),
             merger: merge::Merger::default(),
             scrubber: scrub::Scrubber::default(),
             snapshot_scrubber: scrub_snapshots::SnapshotScrubber::default(),
-            pruner: prune::Pruner::new(&mut context)?,
             quarantine: quarantine::QuarantineReader::default(),
             zero_timer: Timer::new("preparing journal files"),
             repair_timer: Timer::new("repair"),
@@ -158,8 +149,6 @@ impl Maintenance {
             prune_timer: Timer::new("pruning"),
             quarantine_timer: Timer::new("listing quarantined segments"),
             listing_timer: Timer::new("listing segments"),
-            archive_listing_timer: Timer::new("listing the archive"),
-            archive_scrub_timer: Timer::new("scrubbing the archive"),
             context,
         };
         Ok(Self { reader, tasks: Arc::new(Mutex::new(tasks)) })
@@ -189,18 +178,13 @@ impl Maintenance {
         let mut result =
             (zeroing.and(sealing.map(drop)))
                 .and(tasks.repair_timer.run_if_due(reader, repair))
-                .and(tasks.prune_timer.run_if_due(reader, || tasks.pruner.run_step(context)))
+                .and(tasks.prune_timer.run_if_due(reader, || prune::prune_segment(context)))
                 .and(tasks.listing_timer.run_if_due(reader, || scrub::check_segment_files(context)))
                 .and(tasks.quarantine_timer.run_if_due(reader, || {
                     tasks.quarantine.run_step(context, tasks.sealer.get_open_range())
                 }));
-        let archive = &mut tasks.pruner.archive;
-        let list_archive = || Ok(archive.as_mut().map_or(Duration::MAX, |it| it.check_files(context)));
-        result = result.and(tasks.archive_listing_timer.run_if_due(reader, list_archive));
         if !has_backlog {
-            let scrub_archive = || Ok(archive.as_mut().map_or(Duration::MAX, |it| it.scrub_section(context)));
             result = result
-                .and(tasks.archive_scrub_timer.run_if_due(reader, scrub_archive))
                 .and(tasks.merge_timer.run_if_due(reader, || tasks.merger.run_step(context)))
                 .and(tasks.scrub_timer.run_if_due(reader, || tasks.scrubber.run_step(context)))
                 .and(
@@ -218,8 +202,6 @@ impl Maintenance {
             &mut tasks.prune_timer,
             &mut tasks.quarantine_timer,
             &mut tasks.listing_timer,
-            &mut tasks.archive_listing_timer,
-            &mut tasks.archive_scrub_timer,
         ];
         let next_due = timers.iter().map(|timer| timer.remaining).fold(IDLE_PAUSE, Duration::min);
         let pause = match result {
@@ -231,21 +213,11 @@ impl Maintenance {
         result.map(|()| pause)
     }
 
-    /// Archives nothing until the final height rises. A log that the cluster does not extend may be one that a restore
-    /// has replaced, and its blocks would make the archive useless for the current one.
-    pub fn delay_archiving(&self) {
-        self.tasks.lock().pruner.min_final_height = self.reader.get_final_height() + 1;
-    }
-
-    /// Ends [`Self::delay_archiving`], because the log cannot grow without the space.
-    pub fn resume_archiving(&self) {
-        self.tasks.lock().pruner.min_final_height = 0;
-    }
-
     /// Prunes every expired segment now, without pacing.
     pub(crate) fn prune_all(&self) -> Result<()> {
-        let tasks = &mut *self.tasks.lock();
-        tasks.pruner.prune_all(&mut tasks.context)
+        let context = &mut self.tasks.lock().context;
+        while prune::prune_segment(context)?.is_zero() {}
+        Ok(())
     }
 
     /// Seals every synced final block now, without pacing.
@@ -272,31 +244,13 @@ impl Maintenance {
         blocks.last().map_or(Ok(()), |last| self.reader.log.raise_version(last.get_header()))?;
         let tasks = &mut *self.tasks.lock();
         repair::salvage_damaged_segments(&tasks.context)?;
-        let byte_count: usize = blocks.iter().map(|block| block.as_bytes().len()).sum();
-        let is_archived = blocks
-            .last()
-            .is_some_and(|last| tasks.pruner.is_due_for_archive(&tasks.context, last.get_header()));
-        let part_count = if is_archived { byte_count.div_ceil(ARCHIVED_PART_BYTES) } else { 1 };
-        for part in blocks.rchunks(blocks.len().div_ceil(part_count).max(1)) {
-            tasks
-                .pruner
-                .drain_segments_above(&mut tasks.context, part[part.len() - 1].get_header().height)?;
-            let (sealing_range, pool) = (tasks.sealer.get_open_range(), pool.filter(|_| !is_archived));
-            import::store_history(&tasks.context, sealing_range, part, certificates, pool)?;
-        }
-        Ok(())
+        import::store_history(&tasks.context, tasks.sealer.get_open_range(), blocks, certificates, pool)
     }
 
     /// Replaces the stored epochs and recoveries atomically, unless `epochs` has replaced the final block. The store must
     /// then be opened again, which sets aside what it has downloaded from a replaced log.
     pub fn replace_epochs(&self, epochs: &EpochChain) -> Result<()> {
         self.reader.log.replace_epochs(epochs)
-    }
-
-    /// Records that no peer provides the block at `height`. Pruning then stops waiting for that gap.
-    pub fn record_unavailable_height(&self, height: u64) {
-        let tasks = &mut *self.tasks.lock();
-        tasks.pruner.record_unavailable_height(&tasks.context, height);
     }
 
     /// See [`LogReader::list_damaged_ranges`].

@@ -106,7 +106,7 @@ fn backup_of_a_wiped_node_fails_until_it_has_backfilled() {
 
 #[test]
 fn restore_fails_and_leaves_nothing_if_any_file_of_a_pruned_backup_is_missing_or_damaged() {
-    let original = create_pruning_disk(None);
+    let original = create_pruning_disk(false);
     let store = original.open_store().unwrap();
     write_snapshot(&store, 150).unwrap();
     run_maintenance(&store, 1_000).unwrap();
@@ -170,7 +170,7 @@ impl<F: FnMut() + Send> FileSystem for ObservedFileSystem<F> {
 
 #[test]
 fn backup_is_whole_when_the_node_prunes_and_merges_at_any_point_of_it() {
-    let original = create_pruning_disk(None);
+    let original = create_pruning_disk(false);
     append_final_blocks(&mut original.open_store().unwrap(), 201..=205).unwrap();
     let mut first_heights = Vec::new();
     for open_index in 0..24 {
@@ -281,7 +281,7 @@ fn copy_with(disk: &Disk, from: &str, to: &str, completeness: Completeness) -> R
 
 #[test]
 fn restore_of_a_damaged_backup_ends_where_its_state_does_or_says_that_it_has_none() {
-    let original = create_pruning_disk(None);
+    let original = create_pruning_disk(false);
     let store = original.open_store().unwrap();
     write_snapshot(&store, 150).unwrap();
     run_maintenance(&store, 2_000).unwrap();
@@ -322,7 +322,7 @@ fn backup_may_lack_exactly_the_accepted_losses_if_it_has_a_state() {
 #[test]
 fn whole_backup_needs_the_id_window_of_its_snapshot() {
     let mut disk = Disk::new_empty(1);
-    disk.config.retention = crate::retention::create_pruning_disk(None).config.retention;
+    disk.config.retention = crate::retention::create_pruning_disk(false).config.retention;
     let mut store = disk.open_store().unwrap();
     store.writer.append(&[create_checkpoint(200)]).unwrap();
     store.writer.sync().unwrap();

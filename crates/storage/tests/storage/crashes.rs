@@ -6,10 +6,12 @@ use attestlog_storage::{CrashMode, Fault, Result, RetentionConfig, Store};
 use attestlog_types::record::{DiskCondition, Record};
 
 use crate::fixture::*;
+use crate::retention::set_archived_ranges;
 
 const CHECKPOINT_HEIGHT: u64 = 45;
 const FINAL_HEIGHT: u64 = 70;
-const ARCHIVE_DIRECTORY: &str = "/archive";
+/// The archive ends here.
+const ARCHIVED_HEIGHT: u64 = 20;
 
 /// What the store has confirmed as durable.
 #[derive(Default)]
@@ -22,15 +24,13 @@ struct Confirmed {
 fn create_disk(seed: u64) -> Disk {
     let mut disk = Disk::new_initialized(seed);
     disk.config.seed = [1, 2];
-    disk.config.retention = Some(RetentionConfig {
-        max_age: Duration::from_secs(9),
-        archive_directory: Some(ARCHIVE_DIRECTORY.into()),
-    });
+    disk.config.retention = Some(RetentionConfig { max_age: Duration::from_secs(9), has_archives: true });
     disk
 }
 
 /// Continues from whatever `store` recovered. Heights 31 to 45 arrive by state sync and backfill.
 fn run_workload(store: &mut Store, confirmed: &mut Confirmed) -> Result<()> {
+    set_archived_ranges(store, &[1..=ARCHIVED_HEIGHT]);
     while store.reader.get_final_height() < FINAL_HEIGHT {
         let mut height = store.reader.get_final_height() + 1;
         if height == 31 {
@@ -74,20 +74,18 @@ fn assert_recovered(store: &Store, confirmed: &Confirmed) {
 }
 
 /// Checks that the archive and the store together hold the whole chain.
-fn assert_complete(disk: &Disk, store: &Store) {
+fn assert_complete(store: &Store) {
     let ranges = store.reader.get_ranges();
     assert_eq!((ranges.len(), ranges[0].last_height), (1, FINAL_HEIGHT));
     assert_holds_blocks(&store.reader, ranges[0].get_heights());
-    if ranges[0].first_height > 1 {
-        assert_holds_blocks(&disk.open_archive(ARCHIVE_DIRECTORY).unwrap(), 1..=ranges[0].first_height - 1);
-    }
+    assert!(ranges[0].first_height <= ARCHIVED_HEIGHT + 1);
 }
 
 fn count_operations() -> u64 {
     let disk = create_disk(0);
     let mut store = disk.open_store().unwrap();
     run_workload(&mut store, &mut Confirmed::default()).unwrap();
-    assert_complete(&disk, &store);
+    assert_complete(&store);
     assert!(store.reader.get_ranges()[0].first_height > 1, "the workload must prune");
     disk.file_system.get_operation_count()
 }
@@ -111,7 +109,7 @@ fn check_crash_at_every_operation(first_mode: CrashMode) {
         let mut store = disk.open_store().unwrap();
         assert_recovered(&store, confirmed);
         run_workload(&mut store, confirmed).unwrap();
-        assert_complete(&disk, &store);
+        assert_complete(&store);
     }
 }
 
@@ -170,7 +168,7 @@ fn work_continues_after_one_failed_operation_outside_the_journal() {
         let Ok(mut store) = disk.open_store() else { continue };
         if run_workload(&mut store, confirmed).is_err() && store.writer.sync().is_ok() {
             run_workload(&mut store, confirmed).unwrap();
-            assert_complete(&disk, &store);
+            assert_complete(&store);
         }
         assert_recovered(&disk.restart(store, CrashMode::TearUnsynced), confirmed);
     }

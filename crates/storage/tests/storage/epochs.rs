@@ -3,13 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use attestlog_storage::{Completeness, CrashMode, Fault, Result, StorageError, copy_log};
+use attestlog_storage::{Completeness, CrashMode, Result, StorageError, copy_log};
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{EpochChain, EpochProof};
 use attestlog_types::record::Record;
 
 use crate::fixture::*;
-use crate::retention::create_pruning_disk;
 
 fn create_proofs(count: usize) -> Vec<Arc<EpochProof>> {
     let (mut chain, mut keys) = (EpochChain::new(get_genesis()), TestKeys::new(&CLUSTER));
@@ -36,38 +35,6 @@ fn proofs_survive_a_crash_and_a_damaged_one_can_be_stored_again() {
     assert_eq!(store.reader.get_epochs().get_proofs(0), &proofs[..1]);
     store.writer.append(&records).unwrap();
     assert_eq!(disk.restart(store, CrashMode::DropUnsynced).reader.get_epochs().get_proofs(0), proofs);
-}
-
-#[test]
-fn retention_archive_receives_the_proofs() {
-    let (disk, proofs) = (create_pruning_disk(Some("/archive")), create_proofs(2));
-    let mut store = disk.open_store().unwrap();
-    store.writer.append(&Vec::from_iter(proofs.iter().cloned().map(Record::Epoch))).unwrap();
-    write_snapshot(&store, 100).unwrap();
-    run_maintenance(&store, 2_000).unwrap();
-    assert_eq!(disk.open_archive("/archive").unwrap().get_epochs().get_proofs(0), proofs);
-}
-
-#[test]
-fn crash_leaves_no_archived_segment_without_its_proofs() {
-    let (template, proofs) = (create_pruning_disk(Some("/archive")), create_proofs(1));
-    let mut store = template.open_store().unwrap();
-    store.writer.append(&[Record::Epoch(proofs[0].clone())]).unwrap();
-    write_snapshot(&store, 100).unwrap();
-    drop(store);
-    for success_count in 0..100 {
-        let disk = template.copy();
-        let store = disk.open_store().unwrap();
-        disk.file_system.plan_fault(success_count, Fault::FailUntilCrash);
-        let _ = run_maintenance(&store, 2_000);
-        let files = disk.file_system.list_all_files();
-        let is_archived = |extension: &str| {
-            files
-                .iter()
-                .any(|(path, _)| path.starts_with("/archive") && path.extension() == Some(extension.as_ref()))
-        };
-        assert!(!is_archived("segment") || is_archived("proof"), "the archive lacks a proof");
-    }
 }
 
 /// Returns a disk with three proofs, whose final header is the boundary of `last_epoch`.

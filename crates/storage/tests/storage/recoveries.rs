@@ -9,7 +9,6 @@ use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::record::Record;
 
 use crate::fixture::*;
-use crate::retention::create_pruning_disk;
 
 /// Returns the chain of a recovery that keeps the blocks up to `base_height`.
 fn create_recovered_chain(base_height: u64) -> EpochChain {
@@ -109,57 +108,6 @@ fn replaced_log_is_backed_up_only_with_gaps_allowed() {
     disk.open_store().unwrap().maintenance.store_fork(20).unwrap();
     let error = copy_links(&disk, &EpochChain::new(get_genesis())).unwrap_err();
     assert!(error.to_string().contains("has replaced its block at height 20"), "{error}");
-}
-
-#[test]
-fn archive_receives_the_recovery_before_its_blocks() {
-    let (disk, recovered) = (create_pruning_disk(Some("/archive")), create_recovered_chain(200));
-    let mut store = disk.open_store().unwrap();
-    store.maintenance.replace_epochs(&recovered).unwrap();
-    extend_recovered_log(&mut store, &recovered, 100);
-    write_head_snapshot(&store);
-    run_maintenance(&store, 3_000).unwrap();
-    let archive = disk.open_archive("/archive").unwrap();
-    assert!(archive.get_final_height() > 200);
-    archive
-        .get_epochs()
-        .verify_finality(&archive.read_finality_proof(archive.get_final_height()).unwrap())
-        .unwrap();
-}
-
-fn write_head_snapshot(store: &Store) {
-    let (manifest, chunks) = create_state(100);
-    let mut snapshot = store.snapshots.begin(store.reader.get_final_header(), manifest).unwrap();
-    snapshot.add_chunk(&chunks[0]).and_then(|()| snapshot.commit()).unwrap();
-}
-
-/// No hash links the archive to the log, whose blocks begin at height 301, and no peer states anything.
-#[test]
-fn unlinked_archive_is_claimed_exactly_if_its_blocks_survive() {
-    for (base_height, is_replaced) in [(300, false), (50, true)] {
-        let disk = create_pruning_disk(Some("/archive"));
-        let store = disk.open_store().unwrap();
-        write_snapshot(&store, 200).unwrap();
-        run_maintenance(&store, 3_000).unwrap();
-        drop(store);
-        disk.list_files("").iter().for_each(|path| disk.file_system.remove_file(path).unwrap());
-
-        let (mut store, recovered) = (disk.open_store().unwrap(), create_recovered_chain(base_height));
-        store.maintenance.replace_epochs(&recovered).unwrap();
-        let certificate = TestKeys::new(&CLUSTER).certify_header(recovered.get_latest(), &get_header(301));
-        store.writer.append(&[Record::Checkpoint { header: get_header(301).into(), certificate }]).unwrap();
-        store.reader.set_accepted_losses(vec![101..=301]);
-        extend_recovered_log(&mut store, &recovered, 100);
-        write_head_snapshot(&store);
-        let result = run_maintenance(&store, 3_000);
-        let problems = store.reader.list_maintenance_problems().join("; ");
-        assert_eq!(store.reader.read_holdings().stores_any(&(1..=100)), !is_replaced, "{problems}");
-        assert_eq!(
-            (result.is_err(), problems.contains("holds another block")),
-            (is_replaced, is_replaced),
-            "{problems}"
-        );
-    }
 }
 
 /// Writes `segments/NAME` as release 0.3.0 did.

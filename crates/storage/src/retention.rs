@@ -1,0 +1,112 @@
+//! Which absent blocks the log should get again, given its retention and the node's archives.
+
+use std::ops::RangeInclusive;
+
+use attestlog_types::Genesis;
+use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::record::DiskCondition;
+
+use crate::config::RetentionConfig;
+use crate::log::LogState;
+use crate::reader::LogReader;
+
+/// What the node has found in its own archives. Each list ascends.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchivedHeights {
+    /// In the latest listing of at least one archive, without known damage. Empty until an archive has been listed.
+    pub stored: Vec<RangeInclusive<u64>>,
+    /// Every archive has been listed, so a height outside `stored` is in none.
+    pub is_complete: bool,
+    /// Read back from every archive. Pruning removes no other block.
+    pub prunable: Vec<RangeInclusive<u64>>,
+    /// The data disk should take no more expired blocks for now.
+    pub is_backfill_paused: bool,
+}
+
+impl LogState {
+    /// The stored `pruned_height` is the result of an earlier retention, or that of a backup's source. This
+    /// resets it if `retention` keeps more, so that the pruned blocks count as missing and are backfilled.
+    pub fn apply_retention(&mut self, retention: Option<RetentionConfig>, disk: DiskCondition) {
+        self.retention = retention;
+        let keeps_more = self.compute_expiry_us().is_none_or(|expiry_us| {
+            let first_range = self.compute_ranges().first().copied();
+            disk == DiskCondition::Restored
+                && first_range.is_none_or(|range| range.first_timestamp_us > expiry_us)
+        });
+        if keeps_more {
+            self.pruned_height = 0;
+        }
+    }
+
+    /// Returns the timestamp before which blocks have expired, or `None` without retention.
+    pub fn compute_expiry_us(&self) -> Option<u64> {
+        let max_age_us = u64::try_from(self.retention?.max_age.as_micros()).unwrap_or(u64::MAX);
+        Some(self.chain.get_tip().header.timestamp_us.saturating_sub(max_age_us))
+    }
+
+    /// See [`LogReader::get_expired_height`].
+    pub fn compute_expired_height(&self) -> u64 {
+        let (ranges, expiry_us) = (self.compute_ranges(), self.compute_expiry_us().unwrap_or(0));
+        let expired_range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us);
+        self.pruned_height.max(expired_range.map_or(0, |range| range.first_height.saturating_sub(1)))
+    }
+
+    /// Returns the expired heights, except those that are known to be in no archive and whose loss is not accepted.
+    fn list_retired_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let expired = 0..=self.compute_expired_height();
+        if !(self.archived.is_complete && self.retention.is_some_and(|it| it.has_archives)) {
+            return vec![expired];
+        }
+        let settled = self.archived.stored.iter().chain(&self.policy.accepted_losses).cloned();
+        subtract_ranges([expired.clone()], subtract_ranges([1..=*expired.end()], settled))
+    }
+
+    /// Returns the heights that the log does not expect to get again.
+    pub fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        subtract_ranges(self.policy.accepted_losses.iter().cloned().chain(self.list_retired_ranges()), [])
+    }
+
+    pub fn list_missing_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {
+        let gaps = self.compute_gaps(genesis).into_iter().map(|(heights, _)| heights);
+        subtract_ranges(gaps, self.list_retired_ranges())
+    }
+}
+
+impl LogReader {
+    pub fn get_archived_heights(&self) -> ArchivedHeights {
+        self.log.state.read().archived.clone()
+    }
+
+    /// The log does not store them, so a node sets them after each start.
+    pub fn set_archived_heights(&self, heights: ArchivedHeights) {
+        self.log.state.write().archived = heights;
+    }
+
+    /// Returns the height up to which every gap is older than the retention, or 0. The times of the blocks in a gap are
+    /// unknown, so it follows from the pruned height and the held blocks.
+    pub fn get_expired_height(&self) -> u64 {
+        self.log.state.read().compute_expired_height()
+    }
+
+    /// Returns whether the node has a retention and, on purpose, no archive.
+    pub fn discards_expired_blocks(&self) -> bool {
+        self.log.state.read().retention.is_some_and(|retention| !retention.has_archives)
+    }
+
+    /// Returns the final heights that are not held, and either have not expired or are known to be in no archive.
+    pub fn list_missing_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.log.state.read().list_missing_ranges(&self.log.genesis)
+    }
+
+    /// Returns the missing heights that the backfill should fetch now.
+    pub fn list_backfill_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        let state = self.log.state.read();
+        let paused = state.archived.is_backfill_paused.then(|| 0..=state.compute_expired_height());
+        subtract_ranges(state.list_missing_ranges(&self.log.genesis), paused)
+    }
+
+    /// Returns the last height in the node's archives, or 0. After a restore, that block may be above the final one.
+    pub fn get_archive_height(&self) -> u64 {
+        self.log.state.read().archived.stored.last().map_or(0, |heights| *heights.end())
+    }
+}
