@@ -15,9 +15,9 @@ use attestlog_driver::{Driver, NodeSettings, StateProbe};
 use attestlog_ledger::{Ledger, LedgerConfig, StateError, check_address_space};
 use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
+use attestlog_storage::codec::ObjectLimits;
 use attestlog_storage::{
-    ObjectLimits, RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store,
-    open_store,
+    RealFileSystem, RetentionConfig, SnapshotStore, StorageConfig, StorageError, Store, open_store,
 };
 use attestlog_types::Role;
 use tokio::runtime::{Builder, Runtime};

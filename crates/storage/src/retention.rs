@@ -13,6 +13,8 @@ use crate::reader::LogReader;
 /// What the node has found in its own archives. Each list ascends.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ArchivedHeights {
+    /// The settings name an archive, with or without a retention.
+    pub has_archives: bool,
     /// In the latest listing of at least one archive, without known damage. Empty until an archive has been listed.
     pub stored: Vec<RangeInclusive<u64>>,
     /// Every archive has been listed, so a height outside `stored` is in none.
