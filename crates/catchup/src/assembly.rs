@@ -48,8 +48,6 @@ pub(crate) struct StateAssembly {
     builder: Box<StateBuilder>,
     writer: SnapshotWriter,
     missing_chunks: BTreeSet<u32>,
-    /// The chunks that came from this node's memory or disk. `writer` gets them last.
-    reused_chunks: Vec<u32>,
     /// Each with its sender and index, not yet checked.
     received_chunks: Vec<(NodeIndex, u32, Bytes)>,
     /// In `builder`, and not yet in `writer`.
@@ -65,7 +63,7 @@ impl StateAssembly {
         memory: StateMemory,
         now_us: u64,
     ) -> Result<Self, CatchUpError> {
-        let chunk_indexes = manifest.list_chunk_indexes();
+        let chunk_count = manifest.list_chunk_indexes().len();
         let writer = resources.snapshots.begin(target.header, manifest.clone())?;
         let mut builder = Box::new(memory.into_builder(resources, manifest)?);
         // The newest snapshot may be that of an interrupted state sync. An unreadable one only saves no download.
@@ -73,27 +71,16 @@ impl StateAssembly {
             copy_matching_chunks(&snapshot, &mut builder, &resources.ledger_config);
         }
         let missing_chunks = BTreeSet::from_iter(builder.get_missing_chunks());
-        let reused_chunks: Vec<_> =
-            chunk_indexes.into_iter().filter(|index| !missing_chunks.contains(index)).collect();
         tracing::info!(
             height = target.header.height,
             source_count = target.sources.len(),
             missing_chunk_count = missing_chunks.len(),
-            reused_chunk_count = reused_chunks.len(),
+            reused_chunk_count = chunk_count - missing_chunks.len(),
             "downloading the state"
         );
         let meter = ProgressMeter::new("state", missing_chunks.len() as u64, now_us);
         let (received_chunks, unwritten_chunks) = Default::default();
-        Ok(Self {
-            target,
-            builder,
-            writer,
-            missing_chunks,
-            reused_chunks,
-            received_chunks,
-            unwritten_chunks,
-            meter,
-        })
+        Ok(Self { target, builder, writer, missing_chunks, received_chunks, unwritten_chunks, meter })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -189,7 +176,8 @@ impl StateAssembly {
     pub fn finish_state(mut self, config: &LedgerConfig) -> Result<(Box<Target>, Box<Ledger>), CatchUpError> {
         write_chunks(&mut self.writer, &self.unwritten_chunks)?;
         let ledger = Box::new(self.builder.finish(self.target.header)?);
-        for indexes in self.reused_chunks.chunks(CHUNKS_IN_FLIGHT) {
+        // These came from this node's memory or disk.
+        for indexes in self.writer.list_missing_chunks().chunks(CHUNKS_IN_FLIGHT) {
             let encode_chunk = |index| {
                 ledger.read_chunk(self.target.header.height, index).map(|chunk| (index, chunk.encode()))
             };
@@ -215,12 +203,14 @@ fn copy_matching_chunks(snapshot: &Snapshot, builder: &mut StateBuilder, config:
         snapshot.get_manifest().get_chunk(*index) == builder.get_manifest().get_chunk(*index)
     });
     for batch in indexes.chunks(CHUNKS_IN_FLIGHT) {
-        let read_chunk = |index| snapshot.read_chunk(index).map(|chunk| PreparedChunk::new(chunk, config));
-        for chunk in
+        let read_chunk = |index| Some((index, PreparedChunk::new(snapshot.read_chunk(index).ok()?, config)));
+        for (index, chunk) in
             map_in_pool(config.thread_pool.as_deref(), batch.to_vec(), read_chunk).into_iter().flatten()
         {
             // A chunk that fails the check stays missing, and is downloaded.
-            let _ = builder.add_prepared_chunk(chunk);
+            if builder.add_prepared_chunk(chunk).is_err() {
+                snapshot.report_damage(index);
+            }
         }
     }
 }

@@ -16,8 +16,11 @@ use crate::shared::Shared;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Scrubs 40 million accounts in about ten minutes.
 const IDLE_DELAY: Duration = Duration::from_millis(500);
-/// Limits a snapshot to about 30 MB/s.
-const CHUNK_DELAY: Duration = Duration::from_millis(10);
+/// A snapshot that is on schedule pauses for this multiple of each step's duration. It so takes at most a fifth of a core
+/// and of the disk's time, and slows down with whichever is busy.
+const PAUSE_FACTOR: u32 = 4;
+/// Gives 10 million entries for 40 million accounts.
+const SNAPSHOT_INTERVAL_SCALE: u64 = 2_500_000;
 const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
 
 pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
@@ -34,14 +37,18 @@ pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std:
     })
 }
 
+/// The sum of a restart's replay and the writes of snapshots is least at the root of the state's size.
+fn compute_base_interval(account_count: u64) -> u64 {
+    (account_count * SNAPSHOT_INTERVAL_SCALE).isqrt().max(MIN_SNAPSHOT_INTERVAL_ENTRIES)
+}
+
 pub fn start_snapshots(
     shared: &Arc<Shared>,
     store: SnapshotStore,
     interval_entries: Option<u64>,
 ) -> std::io::Result<()> {
-    // Replaying a quarter of the account count takes about as long as loading the snapshot. The random
-    // share keeps the nodes from all writing at once.
-    let base_interval = (shared.replica.genesis.account_count / 4).max(MIN_SNAPSHOT_INTERVAL_ENTRIES);
+    // The random share keeps the nodes from all writing at once.
+    let base_interval = compute_base_interval(shared.replica.genesis.account_count);
     let interval_entries =
         interval_entries.unwrap_or_else(|| rand::random_range(base_interval..base_interval * 3 / 2));
     let mut snapshotter = Snapshotter::new(shared.replica.clone(), store, interval_entries);
@@ -49,6 +56,7 @@ pub fn start_snapshots(
         let mut start = Instant::now();
         loop {
             shared.replica.release_served_states(shared.get_monotonic_us());
+            let step_start = Instant::now();
             let step = snapshotter.run_step();
             // Each attempt begins anew, and its first chunks may succeed.
             if !matches!(step, Ok(SnapshotStep::InProgress)) {
@@ -57,12 +65,14 @@ pub fn start_snapshots(
             }
             let delay = match step {
                 Ok(SnapshotStep::InProgress) => {
-                    sleep(CHUNK_DELAY);
+                    if !snapshotter.is_behind_schedule() {
+                        sleep(IDLE_DELAY.min(step_start.elapsed() * PAUSE_FACTOR));
+                    }
                     continue;
                 }
                 Ok(SnapshotStep::Idle) => IDLE_DELAY,
-                Ok(SnapshotStep::Committed { height }) => {
-                    tracing::info!(height, duration = ?start.elapsed(), "wrote a snapshot");
+                Ok(SnapshotStep::Committed { height, written_bytes }) => {
+                    tracing::info!(height, written_bytes, duration = ?start.elapsed(), "wrote a snapshot");
                     shared.metrics.snapshots.inc();
                     IDLE_DELAY
                 }

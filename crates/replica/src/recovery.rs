@@ -61,9 +61,10 @@ fn load_snapshot(
 ) -> Result<Ledger, RecoveryError> {
     let mut builder = StateBuilder::new(genesis.clone(), config.clone(), snapshot.get_manifest().clone())?;
     let indexes = snapshot.get_manifest().list_chunk_indexes().into_iter().map(u64::from);
-    let read_chunk = |index| Ok(PreparedChunk::new(snapshot.read_chunk(index as u32)?, config));
-    read_in_order(indexes, config.thread_pool.as_deref(), read_chunk, |chunk| {
-        Ok(builder.add_prepared_chunk(chunk)?)
+    let read_chunk =
+        |index| Ok((index as u32, PreparedChunk::new(snapshot.read_chunk(index as u32)?, config)));
+    read_in_order(indexes, config.thread_pool.as_deref(), read_chunk, |(index, chunk)| {
+        Ok(builder.add_prepared_chunk(chunk).inspect_err(|_| snapshot.report_damage(index))?)
     })?;
     Ok(builder.finish(*snapshot.get_header())?)
 }

@@ -10,6 +10,8 @@ use crate::Replica;
 
 /// The cost of replaying one block, in entries.
 const BLOCK_COST: u64 = 50;
+/// A snapshot begins at this share of the interval, and has the remainder to end in.
+const START_SHARE: f64 = 2.0 / 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotStep {
@@ -18,6 +20,7 @@ pub enum SnapshotStep {
     InProgress,
     Committed {
         height: u64,
+        written_bytes: u64,
     },
 }
 
@@ -25,6 +28,8 @@ struct PartialSnapshot {
     pin: HeightPin,
     writer: SnapshotWriter,
     remaining_chunks: std::vec::IntoIter<u32>,
+    /// The first length of `remaining_chunks`.
+    chunk_count: usize,
 }
 
 pub struct Snapshotter {
@@ -38,8 +43,8 @@ pub struct Snapshotter {
 }
 
 impl Snapshotter {
-    /// A snapshot is due when a restart would replay `interval_entries`, counting `BLOCK_COST` for each block. It is also
-    /// due when the newest one is missing or unreadable.
+    /// A snapshot is to end before a restart would replay `interval_entries`, counting `BLOCK_COST` for each block. One is
+    /// also due when the newest one is missing or unreadable.
     pub fn new(replica: Arc<Replica>, store: SnapshotStore, interval_entries: u64) -> Self {
         let latest = store.open_latest(replica.chain.get_head().height).ok().flatten();
         let base = latest.map_or(*replica.genesis.get_header(), |snapshot| *snapshot.get_header());
@@ -64,14 +69,29 @@ impl Snapshotter {
         Ok(if self.partial.is_some() { SnapshotStep::InProgress } else { SnapshotStep::Idle })
     }
 
+    /// Returns whether the log is approaching the end of the interval faster than the partial snapshot its last chunk.
+    /// The caller then must not pause between steps.
+    pub fn is_behind_schedule(&self) -> bool {
+        self.partial.as_ref().is_some_and(|partial| {
+            let remaining_share = partial.remaining_chunks.len() as f64 / partial.chunk_count.max(1) as f64;
+            self.compute_interval_share(0) > 1.0 - (1.0 - START_SHARE) * remaining_share
+        })
+    }
+
     fn is_due(&self) -> bool {
+        // A restart also reads the id window below the snapshot. After a burst that is the larger cost.
+        let head = self.replica.chain.get_head();
+        let window_starts = self.find_window_start(&head).zip(self.find_window_start(&self.base));
+        self.compute_interval_share(window_starts.map_or(0, |(new, old)| new.saturating_sub(old)))
+            >= START_SHARE
+    }
+
+    /// Returns the cost of a replay from `base` as a share of the interval. It counts at least `min_entry_count` entries.
+    fn compute_interval_share(&self, min_entry_count: u64) -> f64 {
         let head = self.replica.chain.get_head();
         let block_cost = head.height.saturating_sub(self.base.height) * BLOCK_COST;
-        let replayed_entries = head.first_position.saturating_sub(self.base.first_position);
-        // A restart also reads the id window below the snapshot. After a burst that is the larger cost.
-        let window_starts = self.find_window_start(&head).zip(self.find_window_start(&self.base));
-        let expired_entries = window_starts.map_or(0, |(new, old)| new.saturating_sub(old));
-        replayed_entries.max(expired_entries) + block_cost >= self.interval_entries
+        let entry_count = head.first_position.saturating_sub(self.base.first_position).max(min_entry_count);
+        (entry_count + block_cost) as f64 / self.interval_entries as f64
     }
 
     /// Returns the log position at which the id window of `header` starts, if this node holds it.
@@ -88,24 +108,25 @@ impl Snapshotter {
             Ok((ledger.pin_height(height)?, ledger.read_manifest(height)?))
         });
         let Ok((_, (pin, manifest))) = pinned else { return Ok(None) };
-        let remaining_chunks = manifest.list_chunk_indexes().into_iter();
         let writer = self.store.begin(*pin.get_header(), manifest)?;
-        Ok(Some(PartialSnapshot { pin, writer, remaining_chunks }))
+        let remaining_chunks = writer.list_missing_chunks().into_iter();
+        Ok(Some(PartialSnapshot { pin, writer, chunk_count: remaining_chunks.len(), remaining_chunks }))
     }
 
     fn continue_snapshot(&mut self, mut partial: PartialSnapshot) -> Result<SnapshotStep, StorageError> {
         let header = *partial.pin.get_header();
         let Some(index) = partial.remaining_chunks.next() else {
+            let written_bytes = partial.writer.count_written_bytes();
             partial.writer.commit()?;
             self.base = header;
-            return Ok(SnapshotStep::Committed { height: header.height });
+            return Ok(SnapshotStep::Committed { height: header.height, written_bytes });
         };
         // The read fails if state sync has replaced the ledger, and then it wrote a newer snapshot.
         let Ok((_, chunk)) = self.replica.read_ledger(|ledger, _| ledger.read_chunk(header.height, index))
         else {
             return Ok(SnapshotStep::Idle);
         };
-        partial.writer.add_chunk(&chunk)?;
+        partial.writer.add_verified_chunk(index, &chunk.encode())?;
         self.partial = Some(partial);
         Ok(SnapshotStep::InProgress)
     }

@@ -34,6 +34,10 @@ pub(crate) struct Section {
 }
 
 impl Section {
+    pub fn new(offset: u64, bytes: &[u8]) -> Self {
+        Self { offset, length: bytes.len() as u32, checksum: crc32fast::hash(bytes) }
+    }
+
     /// Returns the original content, if `bytes` differs from it in one byte.
     pub fn restore_content(&self, bytes: &[u8]) -> Option<Vec<u8>> {
         let mut restored = bytes.to_vec();
@@ -79,7 +83,7 @@ impl ContainerWriter {
     pub fn append_section(&mut self, bytes: &[u8]) -> Result<Section> {
         let offset = self.file.get_length();
         self.file.append(bytes)?;
-        Ok(Section { offset, length: bytes.len() as u32, checksum: crc32fast::hash(bytes) })
+        Ok(Section::new(offset, bytes))
     }
 
     /// Appends `footer` and makes the file durable under `name`.
@@ -111,8 +115,7 @@ impl ContainerReader {
         mode: OpenMode,
         cluster_id: Hash,
     ) -> Result<(Self, F)> {
-        let file = directory.open_file(name, mode)?;
-        let reader = Self { length: file.get_length()?, file, mode, version: 0 };
+        let reader = Self::open_sections(directory, name, mode)?;
         let trailer_offset = (reader.length.checked_sub(TRAILER_BYTES as u64))
             .ok_or_else(|| reader.create_damage_error("the file is shorter than its trailer"))?;
         let trailer_bytes = reader.read_exact(trailer_offset, TRAILER_BYTES)?;
@@ -129,6 +132,12 @@ impl ContainerReader {
         check_origin(&reader.file.path, trailer.version, trailer.cluster_id, cluster_id)?;
         let footer = reader.decode_value(&bytes[..footer_length])?;
         Ok((Self { version: trailer.version, ..reader }, footer))
+    }
+
+    /// Opens a file whose sections the footer of another file locates.
+    pub fn open_sections(directory: &Directory, name: &str, mode: OpenMode) -> Result<Self> {
+        let file = directory.open_file(name, mode)?;
+        Ok(Self { length: file.get_length()?, file, mode, version: 0 })
     }
 
     pub fn read_section(&self, section: Section) -> Result<Vec<u8>> {

@@ -50,5 +50,5 @@ pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem}
 pub use journal::JournalWriter;
 pub use maintenance::Maintenance;
 pub use reader::{LogReader, SealedUntil};
-pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter};
+pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter, StoredChunk};
 pub use store::{Store, initialize_store, open_store, remove_unused_store};

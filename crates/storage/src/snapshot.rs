@@ -1,60 +1,30 @@
-//! Snapshots of the ledger's state: one file each, with one section for each chunk.
+//! Snapshots of the ledger's state. Each is a footer, which locates its chunks in packs that snapshots share.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Write};
+mod footer;
+mod packs;
+mod reader;
+mod reuse;
+mod writer;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use attestlog_types::manifest::TablesManifest;
-use attestlog_types::state::{StateChunk, StateManifest};
-use attestlog_types::{DecodeError, Genesis, Hash, Header, TransferId};
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use attestlog_types::state::StateManifest;
+use attestlog_types::{Genesis, Hash, Header, TransferId};
+use footer::{ChunkLocation, OWN_FILE, SnapshotFooter};
+pub use packs::StoredChunk;
+use packs::{PackRegistry, format_pack_name, list_packs};
 use parking_lot::Mutex;
+pub use reader::Snapshot;
+pub use writer::SnapshotWriter;
 
-use crate::container::{ContainerReader, ContainerWriter, Footer, Section};
+use crate::container::ContainerReader;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OpenMode};
 use crate::log::Log;
 
 pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
-
-struct SnapshotFooter {
-    header: Header,
-    manifest: StateManifest,
-    /// By chunk index.
-    chunks: BTreeMap<u32, Section>,
-}
-
-/// The sections are in the manifest's order. Its tables come last, because a footer of format 1 ends before them.
-impl BorshSerialize for SnapshotFooter {
-    fn serialize<W: Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        let StateManifest { account_count, chunk_roots, signers, tables } = &self.manifest;
-        let sections: Vec<&Section> =
-            self.manifest.list_chunk_indexes().iter().map(|index| &self.chunks[index]).collect();
-        (self.header, account_count, chunk_roots, signers, sections).serialize(writer)?;
-        if **tables == TablesManifest::default() { Ok(()) } else { tables.serialize(writer) }
-    }
-}
-
-impl BorshDeserialize for SnapshotFooter {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (header, account_count, chunk_roots, signers, sections) =
-            <(_, _, _, _, Vec<Section>)>::deserialize_reader(reader)?;
-        let mut remainder = Vec::new();
-        reader.read_to_end(&mut remainder)?;
-        let tables = if remainder.is_empty() { Box::default() } else { borsh::from_slice(&remainder)? };
-        let manifest = StateManifest { account_count, chunk_roots, signers, tables };
-        let indexes = manifest.is_well_formed().then(|| manifest.list_chunk_indexes());
-        let indexes = indexes.filter(|indexes| indexes.len() == sections.len());
-        let indexes = indexes.ok_or_else(|| DecodeError::new("the sections do not match the manifest"))?;
-        Ok(Self { header, manifest, chunks: indexes.into_iter().zip(sections).collect() })
-    }
-}
-
-impl Footer for SnapshotFooter {
-    const MAGIC: [u8; 8] = *b"ATLGSNAP";
-}
 
 /// Returns the time from which a node needs every block to start from the state of `header`.
 pub(crate) fn compute_window_start_us(genesis: &Genesis, header: &Header) -> u64 {
@@ -72,8 +42,9 @@ pub struct SnapshotStore {
     log: Arc<Log>,
     directory: Directory,
     kept_count: usize,
-    /// Makes the names of temporary files unique.
-    begun_count: Arc<Mutex<u64>>,
+    packs: Arc<Mutex<PackRegistry>>,
+    /// Footers are written under one temporary name.
+    commit_lock: Arc<Mutex<()>>,
     /// The snapshots whose latest scrub failed. Their files may be intact, and the only copy of the state.
     unreadable_heights: Arc<Mutex<BTreeSet<u64>>>,
 }
@@ -88,8 +59,8 @@ impl crate::LogReader {
 impl SnapshotStore {
     pub(crate) fn new(log: Arc<Log>, kept_count: usize) -> Self {
         let directory = log.directory.join(SNAPSHOT_DIRECTORY);
-        let (begun_count, unreadable_heights) = Default::default();
-        Self { log, directory, kept_count: kept_count.max(1), begun_count, unreadable_heights }
+        let (packs, commit_lock, unreadable_heights) = Default::default();
+        Self { log, directory, kept_count: kept_count.max(1), packs, commit_lock, unreadable_heights }
     }
 
     /// Begins a snapshot of the state after the final block `header`.
@@ -99,11 +70,7 @@ impl SnapshotStore {
             return Err(StorageError::InvalidArgument(message));
         }
         self.log.raise_version(&header)?;
-        let mut begun_count = self.begun_count.lock();
-        *begun_count += 1;
-        let file = ContainerWriter::create(&self.directory, &begun_count.to_string(), self.get_cluster_id())?;
-        let chunks = BTreeMap::new();
-        Ok(SnapshotWriter { store: self.clone(), file: Some(file), header, manifest, chunks })
+        SnapshotWriter::new(self.clone(), header, manifest)
     }
 
     /// Returns the heights of the snapshots, in ascending order.
@@ -117,6 +84,15 @@ impl SnapshotStore {
 
     /// Returns the snapshot at `height`, if it exists. It stays readable after it is removed.
     pub fn open(&self, height: u64) -> Result<Option<Snapshot>> {
+        let Some((file, footer)) = self.open_footer(height)? else { return Ok(None) };
+        match Snapshot::open(self, file, footer) {
+            // The node has just removed it, with its packs.
+            Err(_) if !self.list_heights()?.contains(&height) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    fn open_footer(&self, height: u64) -> Result<Option<(ContainerReader, SnapshotFooter)>> {
         let name = format_file_name(height);
         let (reader, footer): (_, SnapshotFooter) = match ContainerReader::open(
             &self.directory,
@@ -130,7 +106,14 @@ impl SnapshotStore {
         if footer.header.height != height {
             return Err(reader.create_damage_error("the content does not match the file name"));
         }
-        Ok(Some(Snapshot { reader, footer }))
+        Ok(Some((reader, footer)))
+    }
+
+    fn open_chunk(&self, footer: &SnapshotFooter, index: u32) -> Result<StoredChunk> {
+        let ChunkLocation { pack, section } = footer.get_location(index)?;
+        let name =
+            if pack == OWN_FILE { format_file_name(footer.header.height) } else { format_pack_name(pack) };
+        self.packs.lock().open_chunk(&self.directory, name, section)
     }
 
     /// Returns the newest snapshot at or below `max_height` whose footer is intact. A crash can leave
@@ -156,7 +139,28 @@ impl SnapshotStore {
     pub fn remove(&self, height: u64) -> Result<()> {
         self.directory.remove_file(&format_file_name(height))?;
         self.unreadable_heights.lock().remove(&height);
-        Ok(())
+        self.remove_unused_packs()
+    }
+
+    /// Removes the packs that no footer names, unless a writer is open or a footer is unreadable.
+    pub(crate) fn remove_unused_packs(&self) -> Result<()> {
+        let mut registry = self.packs.lock();
+        let mut unused_packs = BTreeSet::from_iter(list_packs(&self.directory)?);
+        registry.reserve_packs(unused_packs.last().copied());
+        if registry.open_writer_count > 0 || unused_packs.is_empty() {
+            return Ok(());
+        }
+        for height in self.list_heights()? {
+            let Ok(Some((_, footer))) = self.open_footer(height) else { return Ok(()) };
+            unused_packs = &unused_packs - &footer.list_packs();
+        }
+        // No later writer can name them. Removing a large file takes long.
+        drop(registry);
+        if !unused_packs.is_empty() {
+            // A removed footer must not return after a crash without its packs.
+            self.directory.sync()?;
+        }
+        unused_packs.into_iter().try_for_each(|pack| self.directory.remove_file(&format_pack_name(pack)))
     }
 
     /// Returns whether a snapshot exists at `min_height` or above that has not failed its latest scrub.
@@ -193,107 +197,13 @@ impl SnapshotStore {
     }
 }
 
-/// Writes each chunk through to the disk, so the caller sets the pace by pausing between chunks.
-/// Dropping the writer discards the snapshot.
-pub struct SnapshotWriter {
-    store: SnapshotStore,
-    /// `None` after a failed write.
-    file: Option<ContainerWriter>,
-    header: Header,
-    manifest: StateManifest,
-    chunks: BTreeMap<u32, Section>,
-}
-
-impl SnapshotWriter {
-    /// Checks `chunk` against the manifest and writes it. Chunks may come in any order, and repeat.
-    pub fn add_chunk(&mut self, chunk: &StateChunk) -> Result<()> {
-        if !self.manifest.matches_chunk(chunk) {
-            let message =
-                format!("chunk {} does not match the state of height {}", chunk.index, self.header.height);
-            return Err(StorageError::InvalidArgument(message));
-        }
-        self.add_verified_chunk(chunk.index, &chunk.encode())
-    }
-
-    /// Like `add_chunk`, for an encoding that the caller has decoded and checked against the manifest.
-    pub fn add_verified_chunk(&mut self, index: u32, bytes: &[u8]) -> Result<()> {
-        if !self.chunks.contains_key(&index) {
-            let mut file = self.take_file()?;
-            self.chunks.insert(index, file.append_section(bytes)?);
-            self.file = Some(file);
-        }
-        Ok(())
-    }
-
-    /// Makes the snapshot durable and visible in one step, then removes old ones.
-    pub fn commit(mut self) -> Result<()> {
-        let file = self.take_file()?;
-        let Self { store, header, manifest, chunks, .. } = self;
-        if let Some(index) =
-            manifest.list_chunk_indexes().into_iter().find(|index| !chunks.contains_key(index))
-        {
-            let message = format!("the snapshot of height {} lacks chunk {index}", header.height);
-            return Err(StorageError::InvalidArgument(message));
-        }
-        let footer = SnapshotFooter { header, manifest, chunks };
-        file.commit(&format_file_name(header.height), &footer)?;
-        store.set_readable(header.height, true);
-        store.remove_old_snapshots()
-    }
-
-    fn take_file(&mut self) -> Result<ContainerWriter> {
-        let height = self.header.height;
-        let create_error = || format!("an earlier write of the snapshot of height {height} failed");
-        self.file.take().ok_or_else(|| StorageError::InvalidArgument(create_error()))
-    }
-}
-
-/// An open snapshot. Any number of threads may read chunks at once.
-pub struct Snapshot {
-    reader: ContainerReader,
-    footer: SnapshotFooter,
-}
-
-impl Snapshot {
-    pub fn get_header(&self) -> &Header {
-        &self.footer.header
-    }
-
-    pub fn get_manifest(&self) -> &StateManifest {
-        &self.footer.manifest
-    }
-
-    /// Returns `StateChunk::encode` of the chunk, verified by its checksum.
-    pub fn read_chunk_bytes(&self, index: u32) -> Result<Bytes> {
-        let section = self.footer.chunks.get(&index).ok_or_else(|| {
-            StorageError::InvalidArgument(format!(
-                "the snapshot of height {} has no chunk {index}",
-                self.footer.header.height
-            ))
-        })?;
-        Ok(self.reader.read_section(*section)?.into())
-    }
-
-    pub fn read_chunk(&self, index: u32) -> Result<StateChunk> {
-        StateChunk::decode(&self.read_chunk_bytes(index)?)
-            .map_err(|error| self.reader.create_damage_error(error))
-    }
-
-    pub(crate) fn copy_to(mut self, directory: &Directory) -> Result<()> {
-        let mut file = ContainerWriter::create(directory, "copy", self.footer.header.cluster_id)?;
-        for section in self.footer.chunks.values_mut() {
-            *section = file.append_section(&self.reader.read_section(*section)?)?;
-        }
-        file.commit(&format_file_name(self.footer.header.height), &self.footer)
-    }
-}
-
 pub(crate) fn verify_snapshots(log: &Arc<Log>) -> Result<()> {
     let store = SnapshotStore::new(log.clone(), usize::MAX);
     for height in store.list_heights()? {
         let verify = || {
             let Some(snapshot) = store.open(height)? else { return Ok(()) };
-            snapshot.footer.chunks.keys().try_for_each(|index| snapshot.read_chunk_bytes(*index).map(drop))
+            let indexes = snapshot.get_manifest().list_chunk_indexes();
+            indexes.into_iter().try_for_each(|index| snapshot.read_chunk_bytes(index).map(drop))
         };
         verify().map_err(|error| error.with_heights(height, height))?;
     }

@@ -101,6 +101,7 @@ fn open_directory(
     let log = Arc::new(Log::new(genesis, directory, Some(lock), state, config.cache_bytes));
     log.check_released_recovery()?;
     let snapshots = SnapshotStore::new(log.clone(), config.snapshot_count);
+    snapshots.remove_unused_packs()?;
     // Pruning writes the manifest, whose loss is evidence that the journal has yet to record.
     if prunes_first && !is_manifest_lost {
         let reader = LogReader { log: log.clone() };

@@ -16,7 +16,7 @@ pub(crate) use aligned::AlignedBuffer;
 #[cfg(feature = "fault-injection")]
 pub use memory::{CrashMode, Fault, MemoryFileSystem};
 pub use real::RealFileSystem;
-pub(crate) use sequential::{SequentialWriter, TEMPORARY_SUFFIX};
+pub(crate) use sequential::{SYNC_INTERVAL_BYTES, SequentialWriter, TEMPORARY_SUFFIX, WRITE_BYTES};
 
 use crate::error::{IoContext, Result};
 
@@ -64,6 +64,8 @@ pub type DirectoryLock = Arc<dyn Any + Send + Sync>;
 pub trait File: Send + Sync {
     /// Fills `buffer` from `offset` and returns the byte count, which is less only at the end of the file.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Starts reading `length` bytes from `offset` into the page cache. It only affects speed.
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> io::Result<()>;
@@ -89,6 +91,10 @@ impl NamedFile {
         let read_length = self.read_at(&mut bytes, offset)?;
         bytes.truncate(read_length);
         Ok(bytes)
+    }
+
+    pub fn prefetch_range(&self, offset: u64, length: u64) {
+        self.file.prefetch_range(offset, length);
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {

@@ -118,6 +118,11 @@ impl File for RealFile {
         Ok(filled)
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        let _ = rustix::fs::fadvise(&self.file, offset, length.try_into().ok(), rustix::fs::Advice::WillNeed);
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
     }

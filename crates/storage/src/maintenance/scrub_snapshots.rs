@@ -20,6 +20,9 @@ pub(super) struct SnapshotScrubber {
     height: Option<u64>,
     /// That snapshot and its remaining chunk indexes, until its last chunk is verified.
     open_snapshot: Option<(Snapshot, std::vec::IntoIter<u32>)>,
+    /// The chunk at which the removal of a snapshot interrupted its scrub. The next one continues there, because under
+    /// load no snapshot lasts for a whole pass, and they share their keys.
+    resume_index: u32,
     /// By height, why the latest scrub of a snapshot failed.
     failures: BTreeMap<u64, String>,
     /// The snapshot that was verified last, if none has failed since.
@@ -29,8 +32,13 @@ pub(super) struct SnapshotScrubber {
 impl SnapshotScrubber {
     /// Verifies one chunk, and returns the delay until the next step.
     pub fn run_step(&mut self, context: &Context) -> Result<Duration> {
+        let heights = context.snapshots.list_heights()?;
+        // A removed snapshot takes disk space for as long as it is open.
+        let removed = self.open_snapshot.take_if(|(it, _)| !heights.contains(&it.get_header().height));
+        if let Some((_, mut indexes)) = removed {
+            self.resume_index = indexes.next().unwrap_or_default();
+        }
         if self.open_snapshot.is_none() {
-            let heights = context.snapshots.list_heights()?;
             self.failures.retain(|height, _| heights.contains(height));
             self.height = heights.into_iter().find(|height| Some(*height) > self.height);
         }
@@ -63,8 +71,11 @@ impl SnapshotScrubber {
     fn verify_chunk(&mut self, context: &Context, height: u64) -> Result<u64> {
         let open_snapshot = match self.open_snapshot.take() {
             None => context.snapshots.open(height)?.map(|snapshot| {
-                let indexes = snapshot.get_manifest().list_chunk_indexes().into_iter();
-                (snapshot, indexes)
+                let mut indexes = snapshot.get_manifest().list_chunk_indexes();
+                let resume_index = std::mem::take(&mut self.resume_index);
+                let skipped_count = indexes.iter().take_while(|index| **index < resume_index).count();
+                indexes.rotate_left(skipped_count);
+                (snapshot, indexes.into_iter())
             }),
             open_snapshot => open_snapshot,
         };

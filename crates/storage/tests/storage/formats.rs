@@ -1,4 +1,5 @@
-//! Pins the on-disk formats. `tests/vectors` holds a data directory of format version 1.
+//! Pins the on-disk formats. `tests/vectors` holds a data directory of format version 1, and the one-file snapshot of
+//! earlier releases.
 //!
 //! `WRITE_VECTORS=1` writes it again. Do that only together with a new format version.
 
@@ -56,6 +57,17 @@ pub fn load_vectors(seed: u64) -> Disk {
         disk.file_system.replace_file(&path, std::fs::read(get_vector_path(&path)).unwrap());
     }
     disk
+}
+
+#[test]
+fn one_file_snapshot_is_readable() {
+    let (disk, bytes) =
+        (load_vectors(2), std::fs::read(get_vector_path("one-file.snapshot".as_ref())).unwrap());
+    let path = &disk.list_files(".snapshot")[0];
+    disk.file_system.replace_file(path, bytes);
+    let store = disk.open_store().unwrap();
+    assert_eq!(store.snapshots.open(7).unwrap().unwrap().read_chunk(0).unwrap(), create_state(100).1[0]);
+    assert!(disk.list_files(".chunks").is_empty());
 }
 
 #[test]

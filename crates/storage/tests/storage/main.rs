@@ -12,6 +12,7 @@ mod journal;
 mod real_disk;
 mod recoveries;
 mod retention;
+mod shared_chunks;
 mod snapshots;
 mod upgrade;
 mod watermark;

@@ -39,7 +39,10 @@ fn wrong_or_incomplete_state_is_refused_and_leaves_no_file() {
     let mut writer = store.snapshots.begin(get_header(1), create_state(100).0).unwrap();
     writer.add_chunk(&other_chunks[0]).unwrap_err();
     assert_eq!(writer.commit().unwrap_err().to_string(), "the snapshot of height 1 lacks chunk 0");
-    assert_eq!((disk.list_files(".snapshot").len(), disk.list_files(".tmp").len()), (0, 0));
+    let mut writer = store.snapshots.begin(get_header(1), create_state(100).0).unwrap();
+    writer.add_chunk(&create_state(100).1[0]).unwrap();
+    drop(writer);
+    assert_eq!([".snapshot", ".chunks", ".tmp"].map(|suffix| disk.list_files(suffix).len()), [0; 3]);
 }
 
 #[test]
@@ -57,8 +60,10 @@ fn bit_flip_at_every_offset_fails_the_read_or_selects_the_older_snapshot() {
     let disk = Disk::new_sealed(5);
     let store = disk.open_store().unwrap();
     (4..=5).for_each(|height| write_snapshot(&store, height).unwrap());
-    let path = &disk.list_files(".snapshot")[1];
-    for offset in 0..disk.read_file(path).len() as u64 {
+    let (footer, pack) = (&disk.list_files(".snapshot")[1], &disk.list_files(".chunks")[1]);
+    let footer_offsets = (0..disk.read_file(footer).len() as u64).map(|offset| (footer, offset));
+    let chunk_offsets = (0..create_state(100).1[0].encode().len() as u64).map(|offset| (pack, offset));
+    for (path, offset) in footer_offsets.chain(chunk_offsets) {
         disk.file_system.flip_bit(path, offset * 8 + 1).unwrap();
         let snapshot = store.snapshots.open_latest(5).unwrap().unwrap();
         assert!(snapshot.get_header().height == 4 || snapshot.read_chunk(0).unwrap_err().is_damage());
@@ -74,11 +79,12 @@ fn scrubber_removes_a_snapshot_with_a_damaged_chunk_or_footer_and_keeps_the_othe
         let store = disk.open_store().unwrap();
         (4..=5).for_each(|height| write_snapshot(&store, height).unwrap());
         run_maintenance(&store, 200).unwrap();
-        let path = &disk.list_files(".snapshot")[damaged_index];
+        let path = &disk.list_files(if is_footer_damaged { ".snapshot" } else { ".chunks" })[damaged_index];
         let offset = if is_footer_damaged { disk.read_file(path).len() as u64 - 1 } else { 0 };
         disk.file_system.flip_bit(path, offset * 8).unwrap();
         run_maintenance(&store, 200).unwrap();
         assert_eq!(store.snapshots.list_heights().unwrap(), [5 - damaged_index as u64]);
+        assert_eq!(disk.list_files(".chunks").len(), 1);
         store.reader.verify_checksums().unwrap();
     }
 }
