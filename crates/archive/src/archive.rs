@@ -34,15 +34,20 @@ impl Archive {
         let listing = store.list_names("")?;
         // The root of a new volume has lost+found.
         if listing.objects.is_empty() && listing.prefixes.iter().all(|name| name == "lost+found") {
-            let descriptor = Descriptor { format_version: FORMAT_VERSION, cluster_id };
-            let bytes = serde_json::to_vec(&descriptor).expect("a descriptor is valid JSON");
-            // Of two clusters that both found the location empty, only one opens it.
-            store.create_object(DESCRIPTOR_PATH, bytes.into())?;
+            return Self::create(store, cluster_id);
         }
         Self::open(store, cluster_id).map_err(|error| match error {
             ArchiveError::NoArchive { url } => ArchiveError::NotEmpty { url },
             error => error,
         })
+    }
+
+    /// Keeps a descriptor that exists. So of two clusters that both found the location empty, only one opens it.
+    pub(crate) fn create(store: Store, cluster_id: Hash) -> Result<Self> {
+        let descriptor = Descriptor { format_version: FORMAT_VERSION, cluster_id };
+        let bytes = serde_json::to_vec(&descriptor).expect("a descriptor is valid JSON");
+        store.create_object(DESCRIPTOR_PATH, bytes.into())?;
+        Self::open(store, cluster_id)
     }
 
     pub fn get_store(&self) -> &Store {

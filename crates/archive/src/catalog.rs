@@ -96,6 +96,21 @@ impl<'a> Catalog<'a> {
         self.find_objects(Coordinate::Height, height..=height)
     }
 
+    /// Returns the lowest object that reaches `min_value`, and lists no later day than its own.
+    pub fn find_first_object(&self, coordinate: Coordinate, min_value: u64) -> Result<Option<ObjectName>> {
+        let starts = self.days.iter().flat_map(|(_, days)| days).map(|day| coordinate.get_start(day));
+        let mut bounds =
+            Vec::from_iter(starts.filter(|start| *start > min_value).chain([min_value, u64::MAX]));
+        bounds.sort_unstable();
+        for bounds in bounds.windows(2) {
+            let names = self.find_objects(coordinate, bounds[0]..=bounds[1])?;
+            if let Some(name) = names.into_iter().min_by_key(|name| name.range.first_height) {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
     pub fn list_tails(&self) -> Result<Vec<ObjectName>> {
         self.select_objects(
             &Vec::from_iter(self.days.iter().map(|(incarnation, _)| (*incarnation, None))),

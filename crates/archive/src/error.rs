@@ -58,3 +58,17 @@ pub enum ArchiveError {
     #[error("cannot archive height {height}: {reason}")]
     InvalidSource { height: u64, reason: String },
 }
+
+impl ArchiveError {
+    /// Returns whether stored objects are missing or wrong, so that another attempt would fail too.
+    pub fn is_damage(&self) -> bool {
+        matches!(
+            self,
+            Self::MissingObject { .. }
+                | Self::MissingBlock { .. }
+                | Self::Damaged { .. }
+                | Self::InvalidProof { .. }
+                | Self::WrongCluster { .. }
+        )
+    }
+}

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 
+use attestlog_storage::HeldRange;
 use attestlog_types::epoch::{EpochChain, HeaderPath};
 use attestlog_types::{FinalityProof, Header, RangeReceipt, TransferId, VerifyError};
 
@@ -18,13 +19,71 @@ use crate::store::map_concurrently;
 pub struct ArchiveReader<'a> {
     pub(crate) archive: &'a Archive,
     pub(crate) epochs: EpochChain,
-    catalog: Catalog<'a>,
+    pub(crate) catalog: Catalog<'a>,
 }
 
 impl<'a> ArchiveReader<'a> {
     /// `epochs` are a node's own, or from [`Archive::read_epochs`].
     pub fn new(archive: &'a Archive, epochs: EpochChain) -> Result<Self> {
         Ok(Self { archive, catalog: Catalog::list_days(&archive.store, epochs.get_lineage())?, epochs })
+    }
+
+    /// Reads the log that the archive's own links lead to, even if a recovery has replaced it since. `known_epochs` serve
+    /// only if links are lost or ambiguous.
+    pub fn open(archive: &'a Archive, known_epochs: &EpochChain) -> Result<Self> {
+        match Self::open_with_own_links(archive, known_epochs) {
+            Err(error @ ArchiveError::Unavailable { .. }) => Err(error),
+            Err(_) => Self::new(archive, archive.read_epochs(known_epochs)?),
+            reader => reader,
+        }
+    }
+
+    /// Fails unless a reader with only the genesis of `known_epochs` can verify the last block.
+    pub fn open_with_own_links(archive: &'a Archive, known_epochs: &EpochChain) -> Result<Self> {
+        let reader =
+            Self::new(archive, archive.read_epochs(&EpochChain::new(known_epochs.get_genesis().clone()))?)?;
+        match reader.read_finality(reader.catalog.find_last_height()?) {
+            Err(error @ ArchiveError::InvalidProof { .. }) => Err(error),
+            _ => Ok(reader),
+        }
+    }
+
+    pub fn get_epochs(&self) -> &EpochChain {
+        &self.epochs
+    }
+
+    /// Returns the proof of the block at `height`. Its keys may have retired.
+    pub fn read_finality(&self, height: u64) -> Result<FinalityProof> {
+        if height == 0 {
+            let header = *self.epochs.get_genesis().get_header();
+            return Ok(FinalityProof { header, descendants: Vec::new(), certificate: None });
+        }
+        self.try_objects(&self.catalog.find_by_height(height)?, height, |_, object| {
+            object.read_finality(|range| range.last_height >= height, &self.epochs)
+        })
+    }
+
+    /// Returns the height of the first held block whose timestamp is at least `timestamp_us`.
+    pub fn find_height_by_time(&self, timestamp_us: u64) -> Result<Option<u64>> {
+        self.find_height(Coordinate::TimeUs, timestamp_us, |range| range.last_timestamp_us >= timestamp_us)
+    }
+
+    /// Returns the height of the first held block with an entry at or above `position`.
+    pub fn find_height_by_position(&self, position: u64) -> Result<Option<u64>> {
+        self.find_height(Coordinate::Position, position, |range| range.end_position > position)
+    }
+
+    fn find_height(
+        &self,
+        coordinate: Coordinate,
+        value: u64,
+        predicate: impl Fn(&HeldRange) -> bool,
+    ) -> Result<Option<u64>> {
+        let Some(first) = self.catalog.find_first_object(coordinate, value)? else { return Ok(None) };
+        let mut names = self.catalog.find_by_height(first.range.first_height)?;
+        names.retain(|name| predicate(&name.range));
+        let read_finality = |_: &_, object: &BlockObject| object.read_finality(&predicate, &self.epochs);
+        Ok(Some(self.try_objects(&names, first.range.first_height, read_finality)?.header.height))
     }
 
     /// Verifies a permanent object with the block at `height`, and checks that it ends with a block of `source`. The caller
@@ -122,6 +181,12 @@ impl<'a> ArchiveReader<'a> {
         Ok(RangeReceipt { finality, ..receipt })
     }
 
+    /// Returns a proof of the block at `height` that depends on no retired key.
+    pub fn read_anchored_finality(&self, height: u64) -> Result<FinalityProof> {
+        let create_error = |error| ArchiveError::InvalidProof { url: self.archive.format_url(), error };
+        self.anchor_finality(self.read_finality(height)?, create_error)
+    }
+
     /// If retired keys certify the verified `finality`, returns the path to the boundary of its epoch instead.
     pub(crate) fn anchor_finality(
         &self,
@@ -169,7 +234,7 @@ impl<'a> ArchiveReader<'a> {
     }
 
     /// Returns the first success of `read`, or else the first error. `names` are those that include `height`.
-    fn try_objects<T>(
+    pub(crate) fn try_objects<T>(
         &self,
         names: &[ObjectName],
         height: u64,

@@ -15,10 +15,11 @@ const MANIFEST_DOMAIN: Domain = Domain::new("attestlog/archive/snapshot");
 /// Far above the roots of the largest state.
 const MAX_MANIFEST_BYTES: u64 = 64 << 20;
 
-struct SnapshotName {
+/// A claim, until the snapshot is opened.
+pub struct SnapshotName {
     incarnation: IncarnationId,
-    timestamp_us: u64,
-    height: u64,
+    pub timestamp_us: u64,
+    pub height: u64,
     /// Of the manifest's object.
     hash: Hash,
 }
@@ -52,19 +53,19 @@ impl SnapshotName {
         })
     }
 
-    fn format_path(&self) -> String {
+    pub(crate) fn format_path(&self) -> String {
         let Self { incarnation, timestamp_us, height, hash } = self;
         format!("{}/{timestamp_us}-{height:012}.{hash}", format_snapshot_prefix(*incarnation))
     }
 }
 
 /// Trailing cells of zeros leave a root unchanged, so the path has their count too. `manifest` has the chunk `index`.
-fn format_chunk_path(manifest: &StateManifest, index: u32) -> String {
+pub(crate) fn format_chunk_path(manifest: &StateManifest, index: u32) -> String {
     let (root, cell_count) = manifest.get_chunk(index).expect("the manifest has the chunk");
     format!("chunks/{index:08x}-{cell_count}-{root}")
 }
 
-/// The state after a final block. Its manifest is verified, and its proof depends on no retired key.
+/// The state after a final block. Its manifest and its proof are verified.
 pub struct ArchivedState<'a> {
     archive: &'a Archive,
     pub finality: FinalityProof,
@@ -79,6 +80,11 @@ impl ArchivedState<'_> {
 
     /// Verifies every chunk.
     pub fn read_back_chunks(&self) -> Result<()> {
+        self.archive.check_no_expiry_runs()?;
+        self.verify_chunks()
+    }
+
+    pub(crate) fn verify_chunks(&self) -> Result<()> {
         map_concurrently(&self.manifest.list_chunk_indexes(), |index| self.read_chunk(*index).map(drop))
             .into_iter()
             .collect()
@@ -108,6 +114,22 @@ impl Archive {
         self.store.write_object(&SnapshotName::new(finality, &bytes).format_path(), vec![bytes.into()])
     }
 
+    pub(crate) fn list_snapshots(&self, incarnation: IncarnationId) -> Result<Vec<SnapshotName>> {
+        let file_names = self.store.list_names(&format_snapshot_prefix(incarnation))?.objects;
+        Ok(file_names.iter().filter_map(|file_name| SnapshotName::parse(incarnation, file_name)).collect())
+    }
+
+    /// Checks the object only against its name.
+    pub(crate) fn read_manifest(&self, name: &SnapshotName) -> Result<(FinalityProof, StateManifest)> {
+        let path = name.format_path();
+        let bytes = self.store.read_object(&path, MAX_MANIFEST_BYTES)?;
+        (borsh::from_slice::<(FinalityProof, StateManifest)>(&bytes).ok())
+            .filter(|(finality, manifest)| {
+                SnapshotName::new(finality, &bytes).format_path() == path && manifest.is_well_formed()
+            })
+            .ok_or_else(|| self.store.create_damage_error(&path, "it does not match its name"))
+    }
+
     fn read_chunk(&self, manifest: &StateManifest, index: u32) -> Result<StateChunk> {
         let path = format_chunk_path(manifest, index);
         let bytes = self.store.read_object(&path, StateChunk::MAX_ENCODED_BYTES as u64)?;
@@ -119,45 +141,62 @@ impl Archive {
 }
 
 impl<'a> ArchiveReader<'a> {
-    /// Returns the latest snapshot up to `max_timestamp_us` whose manifest verifies. It is an error if the log has some and none does.
+    /// Returns the latest snapshot up to `max_timestamp_us` whose manifest verifies, with a proof that depends on no retired
+    /// key. It is an error if the log has some and none does.
     pub fn find_snapshot(&self, max_timestamp_us: u64) -> Result<Option<ArchivedState<'a>>> {
-        let mut names = Vec::new();
-        for incarnation in self.epochs.get_lineage().iter_incarnations() {
-            let file_names = self.archive.store.list_names(&format_snapshot_prefix(incarnation))?.objects;
-            names.extend(
-                file_names.iter().filter_map(|file_name| SnapshotName::parse(incarnation, file_name)),
-            );
-        }
-        names.retain(|name| name.timestamp_us <= max_timestamp_us);
-        names.sort_by_key(|name| std::cmp::Reverse(name.height));
         let mut first_error = None;
-        for name in names {
-            match self.open_snapshot(&name) {
-                Ok(state) => return Ok(Some(state)),
-                Err(ArchiveError::InvalidProof { error: VerifyError::ReplacedBlock { .. }, .. }) => {}
+        for name in self.list_snapshots()?.iter().filter(|name| name.timestamp_us <= max_timestamp_us) {
+            let url = self.archive.store.format_url(&name.format_path());
+            let anchor_state = |state: ArchivedState<'a>| {
+                let create_error = |error| ArchiveError::InvalidProof { url: url.clone(), error };
+                Ok(ArchivedState { finality: self.anchor_finality(state.finality, create_error)?, ..state })
+            };
+            match self.open_snapshot(name).and_then(|state| state.map(anchor_state).transpose()) {
+                Ok(None) => {}
                 // An earlier snapshot would cost a longer replay only because of an outage.
-                Err(error @ ArchiveError::Unavailable { .. }) => return Err(error),
+                result @ (Ok(_) | Err(ArchiveError::Unavailable { .. })) => return result,
                 Err(error) => _ = first_error.get_or_insert(error),
             }
         }
         first_error.map_or(Ok(None), Err)
     }
 
-    fn open_snapshot(&self, name: &SnapshotName) -> Result<ArchivedState<'a>> {
+    /// Returns the snapshots of the lineage, the highest first.
+    pub fn list_snapshots(&self) -> Result<Vec<SnapshotName>> {
+        let mut names = Vec::new();
+        for incarnation in self.epochs.get_lineage().iter_incarnations() {
+            names.extend(self.archive.list_snapshots(incarnation)?);
+        }
+        names.sort_by_key(|name| std::cmp::Reverse(name.height));
+        Ok(names)
+    }
+
+    /// Returns `None` if a recovery has replaced the snapshot's block. The keys of its proof may have retired.
+    pub fn open_snapshot(&self, name: &SnapshotName) -> Result<Option<ArchivedState<'a>>> {
         let (store, path) = (&self.archive.store, name.format_path());
-        let bytes = store.read_object(&path, MAX_MANIFEST_BYTES)?;
-        let (finality, manifest) = (borsh::from_slice::<(FinalityProof, StateManifest)>(&bytes).ok())
-            .filter(|(finality, _)| SnapshotName::new(finality, &bytes).format_path() == path)
-            .ok_or_else(|| store.create_damage_error(&path, "it does not match its name"))?;
-        let create_error = |error| ArchiveError::InvalidProof { url: store.format_url(&path), error };
-        self.epochs.verify_finality(&finality).map_err(create_error)?;
+        let (finality, manifest) = self.archive.read_manifest(name)?;
+        match self.epochs.verify_finality(&finality) {
+            Ok(()) => {}
+            Err(VerifyError::ReplacedBlock { .. }) => return Ok(None),
+            Err(error) => return Err(ArchiveError::InvalidProof { url: store.format_url(&path), error }),
+        }
         if !manifest.matches_header(&finality.header) {
             return Err(store.create_damage_error(&path, "the manifest does not match state_root"));
         }
-        Ok(ArchivedState {
-            archive: self.archive,
-            finality: self.anchor_finality(finality, create_error)?,
-            manifest,
+        Ok(Some(ArchivedState { archive: self.archive, finality, manifest }))
+    }
+
+    /// Yields the snapshots of `names` that open, and logs the others. Only an outage is an error.
+    pub fn iter_snapshots(
+        &self,
+        names: impl IntoIterator<Item = SnapshotName>,
+    ) -> impl Iterator<Item = Result<ArchivedState<'a>>> {
+        names.into_iter().filter_map(|name| match self.open_snapshot(&name) {
+            Err(error) if error.is_damage() => {
+                tracing::error!("skipping a snapshot: {error}");
+                None
+            }
+            result => result.transpose(),
         })
     }
 }

@@ -59,7 +59,15 @@ impl<'a, S: BlockSource> ArchiveWriter<'a, S> {
     /// Writes one permanent object, whatever the archive holds. This repairs a damaged object, and ends a range below a gap.
     /// If the returned `next_height` lies within `heights`, they have exceeded [`ObjectLimits::byte_count`].
     pub fn write_object(&mut self, heights: RangeInclusive<u64>) -> Result<ObjectName> {
-        let (mut name, bytes) = encode_object(self.source, *heights.start(), *heights.end(), &self.limits)?;
+        let (name, bytes) = encode_object(self.source, *heights.start(), *heights.end(), &self.limits)?;
+        self.store_object(name, bytes)
+    }
+
+    pub(crate) fn store_object(
+        &mut self,
+        mut name: ObjectName,
+        bytes: Vec<bytes::Bytes>,
+    ) -> Result<ObjectName> {
         name.day = Some(self.catalog.assign_prefix(name.incarnation, &name.range));
         self.archive.store.write_object(&name.format_path(), bytes).map(|()| name)
     }
@@ -111,7 +119,7 @@ impl<'a, S: BlockSource> ArchiveWriter<'a, S> {
         Ok(None)
     }
 
-    fn find_object_end(&self, first_height: u64, last_height: u64) -> Result<Option<u64>> {
+    pub(crate) fn find_object_end(&self, first_height: u64, last_height: u64) -> Result<Option<u64>> {
         let mut next = Some(self.source.read_header(first_height)?);
         while let Some(header) = next {
             next = (header.height < last_height)

@@ -7,7 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use attestlog_ledger::ExecutionFault;
-use attestlog_storage::{CrashMode, Fault, MemoryFileSystem, StorageConfig, create_backup, open_store};
+use attestlog_storage::{
+    Completeness, CrashMode, Fault, MemoryFileSystem, StorageConfig, copy_log, open_store,
+};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::{Genesis, NodeIndex};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -68,7 +71,8 @@ pub(crate) fn restore_backup(
         open_store(Arc::new(disk.clone()), data_directory, genesis.clone(), config)?
             .maintenance
             .seal_all()?;
-        create_backup(Arc::new(disk.clone()), data_directory, backup_directory, genesis.clone())
+        let epochs = EpochChain::new(genesis.clone());
+        copy_log(Arc::new(disk.clone()), data_directory, backup_directory, &epochs, Completeness::Whole)
     };
     if write_backup().is_ok() {
         for (path, _) in disk.list_all_files() {

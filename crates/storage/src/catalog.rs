@@ -96,7 +96,7 @@ impl HeldRange {
 }
 
 /// Joins the adjacent and overlapping ones of `sorted_ranges`, which ascend by first height.
-pub(crate) fn coalesce_ranges(sorted_ranges: impl IntoIterator<Item = HeldRange>) -> Vec<HeldRange> {
+pub fn coalesce_ranges(sorted_ranges: impl IntoIterator<Item = HeldRange>) -> Vec<HeldRange> {
     let mut joined: Vec<HeldRange> = Vec::new();
     for range in sorted_ranges {
         match joined.last_mut() {

@@ -205,7 +205,7 @@ impl LogReader {
 
     /// Returns exactly the links that the final blocks have reached. `known_epochs` supplies those whose files are
     /// missing or damaged.
-    pub(crate) fn select_final_epochs(&self, known_epochs: &EpochChain) -> Result<EpochChain> {
+    pub fn select_final_epochs(&self, known_epochs: &EpochChain) -> Result<EpochChain> {
         let (head, mut chain) = (self.get_final_header(), self.get_epochs());
         let is_of_this_log = |proof: &&Arc<EpochProof>| {
             !proof.contradicts_header(&head)

@@ -38,9 +38,9 @@ pub mod codec {
 }
 
 pub use archive::{open_archive, open_archive_on, read_recovered_state};
-pub use backup::{BackupSummary, Completeness, copy_log, create_backup};
+pub use backup::{BackupSummary, Completeness, CopyOrigin, RestoredLog, copy_log, open_copied_log};
 pub use cache::Cache;
-pub use catalog::HeldRange;
+pub use catalog::{HeldRange, coalesce_ranges};
 pub use config::{RetentionConfig, StorageConfig, UnsignedAmnesiaPredicate, WatermarkConfig};
 pub use epochs::{read_stored_epochs, truncate_links};
 pub use error::{Result, StorageError};
@@ -50,5 +50,5 @@ pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem}
 pub use journal::JournalWriter;
 pub use maintenance::Maintenance;
 pub use reader::{LogReader, SealedUntil};
-pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter, StoredChunk};
+pub use snapshot::{Snapshot, SnapshotStore, SnapshotWriter, StoredChunk, compute_window_start_us};
 pub use store::{Store, initialize_store, open_store, remove_unused_store};

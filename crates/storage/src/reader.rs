@@ -211,14 +211,20 @@ impl LogReader {
     /// Verifies the checksums of every segment and snapshot. They also cover the id indexes, which
     /// reading the blocks does not touch.
     pub fn verify_checksums(&self) -> Result<()> {
-        self.list_checksum_tasks().iter().try_for_each(|task| task())
+        self.list_checksum_tasks(0).iter().try_for_each(|task| task())
     }
 
-    /// Splits [`Self::verify_checksums`] into tasks that may run in parallel, in order of height.
-    pub fn list_checksum_tasks(&self) -> Vec<Box<dyn Fn() -> Result<()> + Send + Sync + '_>> {
+    /// Splits [`Self::verify_checksums`] into tasks that may run in parallel, in order of height. They omit the
+    /// segments below `min_height`.
+    pub fn list_checksum_tasks(
+        &self,
+        min_height: u64,
+    ) -> Vec<Box<dyn Fn() -> Result<()> + Send + Sync + '_>> {
         let mut tasks: Vec<Box<dyn Fn() -> Result<()> + Send + Sync>> = Vec::new();
         let final_height = self.get_final_height();
-        for segment in self.log.state.read().catalog.get_segments_from(|_| true) {
+        for segment in
+            self.log.state.read().catalog.get_segments_from(|range| range.last_height >= min_height)
+        {
             let heights = segment.range.first_height..=segment.range.last_height.min(final_height);
             tasks.push(Box::new(move || self.verify_segments(heights.clone(), None)));
         }

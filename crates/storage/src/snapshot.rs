@@ -27,7 +27,7 @@ pub(crate) const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const SNAPSHOT_SUFFIX: &str = ".snapshot";
 
 /// Returns the time from which a node needs every block to start from the state of `header`.
-pub(crate) fn compute_window_start_us(genesis: &Genesis, header: &Header) -> u64 {
+pub fn compute_window_start_us(genesis: &Genesis, header: &Header) -> u64 {
     let oldest_id_ms = *genesis.get_admitted_id_times(header.timestamp_us).start();
     *genesis.get_id_window_us(&TransferId::new(oldest_id_ms, 0)).start()
 }

@@ -85,6 +85,25 @@ impl<'a> BlockObject<'a> {
         Ok(None)
     }
 
+    /// Returns the proof of the first block whose range satisfies the monotonic `predicate`. The certificate is verified,
+    /// but its keys may have retired.
+    pub(crate) fn read_finality(
+        &self,
+        predicate: impl Fn(&HeldRange) -> bool,
+        epochs: &EpochChain,
+    ) -> Result<FinalityProof> {
+        let span = self.contents.spans.iter().find(|span| predicate(&span.range));
+        let span = span.ok_or_else(|| self.create_damage_error("no span has the selected block"))?;
+        let FinalityProof { header, descendants, certificate } =
+            self.decode_finality(span, &self.read_sections(&[span.headers])?[0])?;
+        let mut headers = std::iter::once(header)
+            .chain(descendants)
+            .skip_while(|it| !predicate(&HeldRange::from_header(it)));
+        let header = headers.next().expect("the headers cover the span");
+        let finality = FinalityProof { header, descendants: headers.collect(), certificate };
+        epochs.verify_finality(&finality).map(|()| finality).map_err(|error| self.create_proof_error(error))
+    }
+
     /// Returns the unverified headers of every span that holds one of `heights`.
     pub(crate) fn read_headers(&self, heights: &[u64]) -> Result<Vec<Header>> {
         let is_needed = |span: &&Span| heights.iter().any(|height| span.range.get_heights().contains(height));

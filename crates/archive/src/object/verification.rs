@@ -62,6 +62,17 @@ impl BlockObject<'_> {
         (index == self.contents.id_index).then_some(()).ok_or_else(create_index_error)
     }
 
+    /// Returns those spans of a damaged object that verify. Each has its own certificate.
+    pub(crate) fn salvage_blocks(&self, epochs: &EpochChain) -> Result<Vec<CertifiedBlocks>> {
+        let sections = self.read_ranges(std::iter::once(0..self.contents.get_sections_length()))?.remove(0);
+        Ok(self
+            .contents
+            .spans
+            .par_iter()
+            .filter_map(|span| self.verify_span(span, &sections, epochs).ok())
+            .collect())
+    }
+
     fn get_section<'a>(&self, sections: &'a [u8], section: &Section) -> Result<&'a [u8]> {
         let range = section.get_range();
         let bytes = &sections[range.start as usize..range.end as usize];

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use attestlog_archive::{Archive, ArchiveReader, ArchiveWriter};
+use attestlog_archive::{Archive, ArchiveReader, ArchiveWriter, Location, Store, import_in_place};
 use attestlog_storage::open_archive;
 use attestlog_types::Genesis;
 use attestlog_types::chunk::StateChunk;
@@ -92,4 +92,43 @@ fn logs_of_the_releases_are_archived_whole() {
         snapshot_count += 1;
     }
     assert!(snapshot_count >= 2, "{snapshot_count}");
+}
+
+#[test]
+fn archives_and_backups_of_the_releases_are_imported_whole() {
+    let mut import_count = 0;
+    for entry in Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/releases").read_dir().unwrap() {
+        let (path, root) = (entry.unwrap().path(), tempfile::tempdir().unwrap());
+        if path.extension() != Some("xz".as_ref()) {
+            continue;
+        }
+        assert!(Command::new("tar").arg("-xf").arg(&path).current_dir(&root).status().unwrap().success());
+        let directories = [root.path().into(), root.path().join("artifacts")].map(std::fs::read_dir);
+        let directories = directories.into_iter().flatten().flatten().map(|entry| entry.unwrap().path());
+        for directory in directories.filter(|path| path.join("manifest").exists()) {
+            let epochs = attestlog_config::load_epoch_chain(&root.path().join("genesis.json")).unwrap();
+            let genesis = epochs.get_genesis();
+            let summary = import_in_place(&directory, &epochs, create_limits()).unwrap().unwrap();
+            let source = open_archive(&directory.join("imported"), genesis.clone()).unwrap();
+            let heights = 1..=source.get_stored_height();
+            assert_eq!(
+                (summary.ranges, summary.skipped_ranges),
+                (vec![heights.clone()], vec![]),
+                "{directory:?} of {path:?}"
+            );
+
+            let store = Store::connect(&Location::Directory(directory.clone()), []).unwrap();
+            let archive = Archive::open(store, genesis.get_cluster_id()).unwrap();
+            let reader = ArchiveReader::open_with_own_links(&archive, &epochs).unwrap();
+            let blocks = read_blocks(&reader, *genesis.get_header()).unwrap();
+            let expected = heights.clone().map(|height| source.read_block_bytes(height).unwrap());
+            assert!(blocks.iter().map(|block| block.as_bytes().clone()).eq(expected), "{path:?}");
+            assert!(reader.list_objects(heights).unwrap().iter().all(|name| !name.is_tail()));
+            let snapshot_height = source.open_latest_snapshot().unwrap().map(|it| it.get_header().height);
+            assert_eq!(reader.list_snapshots().unwrap().first().map(|name| name.height), snapshot_height);
+            assert_eq!(import_in_place(&directory, &epochs, create_limits()).unwrap(), None);
+            import_count += 1;
+        }
+    }
+    assert!(import_count >= 12, "{import_count}");
 }

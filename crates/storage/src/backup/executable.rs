@@ -12,7 +12,7 @@ use crate::file_system::Directory;
 use crate::maintenance::QUARANTINE_SUFFIX;
 use crate::manifest::CertifiedHeader;
 use crate::reader::LogReader;
-use crate::snapshot::{SnapshotStore, compute_window_start_us};
+use crate::snapshot::{Snapshot, SnapshotStore, compute_window_start_us};
 
 /// Returns the heights whose state follows from `segments` and `snapshot`, or from the genesis without one. The range is
 /// empty if the snapshot's id window is not whole.
@@ -31,6 +31,11 @@ pub(super) fn find_executable_heights(
 }
 
 impl LogReader {
+    /// Like [`Self::open_latest_snapshot`], at or below `max_height`.
+    pub fn open_snapshot_up_to(&self, max_height: u64) -> Result<Option<Snapshot>> {
+        SnapshotStore::new(self.log.clone(), usize::MAX).open_latest(max_height)
+    }
+
     /// Returns the height of the newest snapshot whose id window is whole, or 0.
     pub fn find_loadable_height(&self) -> Result<u64> {
         let (snapshots, ranges) = (SnapshotStore::new(self.log.clone(), usize::MAX), self.get_ranges());

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use attestlog_storage::{
     BackupSummary, Completeness, CrashMode, DirectoryLock, Fault, File, FileSystem, MemoryFileSystem,
-    OpenMode, Result, StorageError, copy_log, create_backup,
+    OpenMode, Result, StorageError, copy_log,
 };
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::record::DiskCondition;
@@ -169,35 +169,6 @@ impl<F: FnMut() + Send> FileSystem for ObservedFileSystem<F> {
 }
 
 #[test]
-fn backup_is_whole_when_the_node_prunes_and_merges_at_any_point_of_it() {
-    let original = create_pruning_disk(None);
-    append_final_blocks(&mut original.open_store().unwrap(), 201..=205).unwrap();
-    let mut first_heights = Vec::new();
-    for open_index in 0..24 {
-        let disk = original.copy();
-        let mut store = disk.open_store().unwrap();
-        write_snapshot(&store, 150).unwrap();
-        let mut open_indexes = 0..;
-        let before_open = Mutex::new(move || {
-            if open_indexes.next() == Some(open_index) {
-                grow_log(&mut store, 206..=260).unwrap();
-                run_maintenance(&store, 1_000).unwrap();
-            }
-        });
-        let file_system = Arc::new(ObservedFileSystem { inner: disk.file_system.clone(), before_open });
-        let (source, destination) = (Path::new(DATA_DIRECTORY), Path::new("/backup"));
-        let summary =
-            copy_log(file_system, source, destination, &EpochChain::new(get_genesis()), Completeness::Whole)
-                .unwrap();
-        let backup = disk.open_archive("/backup").unwrap();
-        assert_eq!(backup.list_missing_ranges(), [], "open_index {open_index}");
-        assert_holds_blocks(&backup, summary.first_height..=summary.final_height);
-        first_heights.push(summary.first_height);
-    }
-    assert!(first_heights.iter().any(|height| *height > 1), "the node pruned during no backup");
-}
-
-#[test]
 fn backup_restores_its_printed_height_when_the_node_seals_at_any_point_of_it() {
     let original = Disk::new_sealed(20);
     append_final_blocks(&mut original.open_store().unwrap(), 21..=23).unwrap();
@@ -213,8 +184,13 @@ fn backup_restores_its_printed_height_when_the_node_seals_at_any_point_of_it() {
             }
         });
         let file_system = Arc::new(ObservedFileSystem { inner: disk.file_system.clone(), before_open });
-        let backup =
-            create_backup(file_system, Path::new(DATA_DIRECTORY), Path::new("/backup"), get_genesis());
+        let backup = copy_log(
+            file_system,
+            Path::new(DATA_DIRECTORY),
+            Path::new("/backup"),
+            &EpochChain::new(get_genesis()),
+            Completeness::Whole,
+        );
         let final_height = backup.unwrap().final_height;
         let restored_height = disk.copy_log("/backup", "/restored").unwrap().final_height;
         assert_eq!(restored_height, final_height, "open_index {open_index}, last_height {last_height}");

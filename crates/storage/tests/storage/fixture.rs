@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use attestlog_storage::{
-    BackupSummary, CrashMode, LogReader, MemoryFileSystem, Result, StorageConfig, Store, create_backup,
-    initialize_store, open_archive_on, open_store,
+    BackupSummary, Completeness, CrashMode, LogReader, MemoryFileSystem, Result, StorageConfig, Store,
+    copy_log, initialize_store, open_archive_on, open_store,
 };
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::record::Record;
 use attestlog_types::state::{
     CHUNK_ACCOUNTS, StateChunk, StateManifest, compute_chunk_root, generate_accounts,
@@ -229,7 +230,13 @@ impl Disk {
 
     pub fn copy_log(&self, from: &str, to: &str) -> Result<BackupSummary> {
         let file_system = Arc::new(self.file_system.clone());
-        create_backup(file_system, Path::new(from), Path::new(to), get_genesis())
+        copy_log(
+            file_system,
+            Path::new(from),
+            Path::new(to),
+            &EpochChain::new(get_genesis()),
+            Completeness::Whole,
+        )
     }
 
     pub fn restart(&self, store: Store, mode: CrashMode) -> Store {

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use attestlog_storage::{
-    RealFileSystem, StorageConfig, StorageError, create_backup, initialize_store, open_archive, open_store,
+    Completeness, RealFileSystem, StorageConfig, StorageError, copy_log, initialize_store, open_archive,
+    open_store,
 };
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::record::DiskCondition;
 
 use crate::fixture::*;
@@ -30,8 +32,14 @@ fn reads_archives_and_backups_are_correct_while_the_log_grows() {
             let archive = open_archive(&path, get_genesis()).unwrap();
             assert!(archive.get_final_height() + 1 >= final_height);
             let backup_directory = tempfile::tempdir_in(root.path()).unwrap();
-            let summary =
-                create_backup(file_system.clone(), &path, backup_directory.path(), get_genesis()).unwrap();
+            let summary = copy_log(
+                file_system.clone(),
+                &path,
+                backup_directory.path(),
+                &EpochChain::new(get_genesis()),
+                Completeness::Whole,
+            )
+            .unwrap();
             let backup = open_archive(backup_directory.path(), get_genesis()).unwrap();
             assert_holds_blocks(&backup, 1..=summary.final_height);
             assert_holds_blocks(&archive, 1..=archive.get_final_height());

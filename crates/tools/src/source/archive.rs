@@ -193,7 +193,7 @@ impl LogAccess for ArchiveAccess {
     }
 
     fn verify_checksums(&self, is_cancelled: &AtomicBool) -> Result<()> {
-        let tasks = self.reader.list_checksum_tasks();
+        let tasks = self.reader.list_checksum_tasks(0);
         let remaining_tasks = tasks.par_iter().filter(|_| !is_cancelled.load(Ordering::Relaxed));
         // These threads mostly wait for the disk, so they must not occupy the pool that verifies blocks.
         let pool = ThreadPoolBuilder::new().build()?;
