@@ -189,16 +189,19 @@ impl Backfill {
         self.meter =
             ProgressMeter::new("backfill", heights.end() - heights.start() + 1, requests.get_now_us());
         self.heights = heights.clone();
+        let reader = resources.replica.chain.get_reader();
+        // Only a held block shows that the rest of the gap has expired, so the download ends with the first expired one.
+        let expiry_us = reader.get_expiry_us().filter(|_| *heights.end() > reader.get_expired_height());
         let plan = HistoryPlan {
             heights,
             certificate,
-            min_timestamp_us: 0,
+            min_timestamp_us: expiry_us.unwrap_or(0),
             peers: Vec::new(),
             max_batches: MAX_BATCHES,
             hedge_delay_us: HEDGE_DELAY_US,
             is_backfill: true,
         };
-        self.download = Some(HistoryDownload::new(plan, resources.replica.chain.get_reader())?);
+        self.download = Some(HistoryDownload::new(plan, reader)?);
         self.select_sources(&resources.replica.get_committee(), guard, requests);
         Ok(())
     }
@@ -232,7 +235,8 @@ impl Backfill {
         let Some(download) = self.download.as_mut().filter(|_| is_due) else { return Ok(false) };
         if download.is_complete() {
             download.import_blocks(resources)?;
-            tracing::info!(heights = ?self.heights, "backfilled the log");
+            let heights = download.get_next_height() + 1..=*self.heights.end();
+            tracing::info!(?heights, "backfilled the log");
             (self.download, self.scan_us) = (None, now_us);
             return Ok(true);
         }

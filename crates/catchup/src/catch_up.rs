@@ -13,7 +13,6 @@ use attestlog_types::wire::CatchUpProgress;
 use crate::backfill::Backfill;
 use crate::coverage::RangeAtRisk;
 use crate::history_guard::HistoryGuard;
-use crate::readiness::HoldingsSurvey;
 use crate::requests::Requests;
 use crate::state_sync::StateSync;
 use crate::{SyncReply, SyncRequest};
@@ -243,9 +242,10 @@ impl CatchUp {
         self.guard.get_ranges_at_risk()
     }
 
-    /// Returns what the nodes have stated about their logs, or `None` while that is unknown.
-    pub fn get_holdings_survey(&self) -> Option<Arc<HoldingsSurvey>> {
-        self.guard.get_survey()
+    /// Whether, since the start and the last state sync, the blocks that the node lacks have met the conditions of the
+    /// history gate, or every member has stated that it lacks them too.
+    pub fn is_own_gap_safe(&self) -> bool {
+        self.guard.is_own_gap_safe()
     }
 
     /// Returns `None` while nothing is being downloaded.

@@ -1,240 +1,115 @@
-//! Adds up the nodes' holdings, and finds the heights that too few of them store.
-//!
-//! A copy replaces another only if it lasts as long. A *keeper* is a node that keeps blocks longer than any majority of
-//! the stake does.
+//! The rule for the history: each block that a node lacks is held by more than half of the stake, or is in the node's
+//! own archives, or its loss was accepted.
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use attestlog_types::holdings::{Holdings, LogStart, PERMANENT_LIFETIME_MS, has_overlap, subtract_ranges};
-use attestlog_types::{Committee, NodeIndex, Role};
+use attestlog_storage::ArchivedHeights;
+use attestlog_types::holdings::{Holdings, subtract_ranges};
+use attestlog_types::{Committee, NodeIndex};
 
-/// Heights that the verifiers prune need this many logs, or one archive, which a wipe does not touch.
-const MIN_PRUNED_COPY_COUNT: u64 = 2;
-
-/// The node whose copies the others have to replace.
-#[derive(Clone, Copy)]
-pub(crate) struct Subject {
-    /// `None` unless it is the assessing node.
-    pub own_node: Option<NodeIndex>,
-    pub lifetime_ms: u64,
+/// The node or tool that applies the rule.
+#[derive(Default)]
+pub struct Assessor {
+    /// Its own statement, which is also among the others. A tool has none, and lacks what no node holds.
+    pub node: Option<NodeIndex>,
+    pub archived: ArchivedHeights,
+    /// Its operator has chosen to discard expired blocks.
+    pub is_discarding: bool,
+    /// Some peers have not had the time to answer.
+    pub is_first_round: bool,
 }
 
-/// What the stated holdings add up to for each height of a range.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Coverage {
+impl Assessor {
+    /// Returns a tool that takes the archives of all nodes for its own.
+    pub fn from_tool(holdings: &BTreeMap<NodeIndex, Holdings>) -> Self {
+        let stored = subtract_ranges(holdings.values().flat_map(|stated| stated.archived_ranges.clone()), []);
+        let is_complete = holdings.values().all(|stated| !stated.has_unlisted_archive);
+        let has_archives = !stored.is_empty() || !is_complete;
+        Self {
+            archived: ArchivedHeights { has_archives, stored, is_complete, ..Default::default() },
+            ..Self::default()
+        }
+    }
+}
+
+/// What the statements add up to for each height of a range. The counts of the assessor are 0 or 1.
+#[derive(Clone, Copy, Default)]
+struct Coverage {
     holding_stake: u64,
-    expired_stake: u64,
     accepting_stake: u64,
-    /// The logs and archives of any role that hold the heights.
-    pub copy_count: u64,
-    /// The nodes that have archived the heights, or hold them and will.
-    archive_count: u64,
-    /// Those of them whose copy a wipe does not touch.
-    archived_count: u64,
-    /// The keepers that expect the heights to last, and all keepers that hold them.
-    keeper_count: u64,
-    lasting_count: u64,
-    /// The following count only nodes that keep blocks as long as the subject. A replacement stores the heights, or
-    /// shows that they have expired for the subject too.
-    replacement_stake: u64,
-    expired_replacement_stake: u64,
-    replacement_count: u64,
-    observer_count: u64,
-    holding_observer_count: u64,
+    /// The verifiers that accept the loss, or whose logs begin higher on purpose.
+    pruning_stake: u64,
+    /// The verifiers that hold the heights, and have not read them back from their archives.
+    objecting_stake: u64,
+    /// The logs of any role.
+    copy_count: u64,
+    own_held_count: u64,
+    own_unreadable_count: u64,
+    own_accepted_count: u64,
+    own_listed_count: u64,
+    own_read_back_count: u64,
 }
 
 type SelectCounter = fn(&mut Coverage) -> &mut u64;
 
-fn is_majority(committee: &Committee, stake: u64) -> bool {
-    stake > committee.get_total_stake() / 2
+/// Heights for which the rule has one result.
+pub(crate) struct AssessedRange {
+    pub heights: RangeInclusive<u64>,
+    pub shortage: Option<Shortage>,
+    pub is_lacked: bool,
+    /// A reachable node's log holds the heights.
+    pub has_copy: bool,
+    /// By the operators of more than half of the stake.
+    pub is_accepted: bool,
+    pub is_archived: bool,
+    /// A third of the stake holds the heights and has not read them back, and neither has the assessor. A listing does
+    /// not show that an object is intact, so the assessor needs a copy. No statement can make a listing count for more.
+    pub is_disputed: bool,
 }
 
-impl Coverage {
-    pub fn is_accepted(&self, committee: &Committee) -> bool {
-        is_majority(committee, self.accepting_stake)
-    }
-
-    /// Whether most of the stake holds the heights, or has accepted their loss.
-    pub fn is_settled(&self, committee: &Committee) -> bool {
-        is_majority(committee, self.holding_stake) || self.is_accepted(committee)
-    }
-
-    /// Expired stake is never added to holding stake: a minority without retention could then be wiped to
-    /// its last copy.
-    pub fn is_pruned(&self, committee: &Committee) -> bool {
-        is_majority(committee, self.expired_stake)
-    }
-
-    pub fn has_stored_copy(&self) -> bool {
-        self.copy_count > 0
-    }
-
-    /// Whether the heights were discarded on purpose by every node that has stated its holdings.
-    pub fn is_discarded(&self, committee: &Committee) -> bool {
-        !self.has_stored_copy() && self.expired_replacement_stake > committee.get_total_stake() / 3
-    }
-
-    /// Whether the heights outlast the next wipe without the subject's copy. No minority of the stake can make it
-    /// true, so another node's archive does not count.
-    pub fn is_replaced(&self, committee: &Committee) -> bool {
-        self.is_accepted(committee)
-            || is_majority(committee, self.replacement_stake)
-            || self.holding_observer_count >= MIN_PRUNED_COPY_COUNT
-    }
-
-    /// Whether the subject may leave the cluster with its copy of the heights.
-    pub fn is_handed_over(&self, committee: &Committee) -> bool {
-        self.is_replaced(committee)
-            || self.archive_count > 0
-            || self.replacement_count >= self.observer_count.clamp(1, MIN_PRUNED_COPY_COUNT)
-    }
-
-    /// Whether an observer is meant to keep the heights as long as the subject.
-    pub fn has_observer(&self) -> bool {
-        self.observer_count > 0
-    }
-
-    fn can_majority_keep(&self, committee: &Committee) -> bool {
-        is_majority(committee, committee.get_total_stake() - self.expired_stake)
-    }
-
-    /// `needs_keepers` tells whether the heights must be safe without the copies that a majority will prune.
-    fn find_shortage(&self, committee: &Committee, is_lacked: bool, needs_keepers: bool) -> Option<Shortage> {
-        let is_kept = self.archived_count > 0
-            || (self.archive_count > 0 && self.is_settled(committee))
-            || self.lasting_count >= MIN_PRUNED_COPY_COUNT;
-        let shortage = if self.is_accepted(committee) {
-            return None;
-        } else if self.can_majority_keep(committee) && !self.is_settled(committee) {
-            Shortage::Minority { holding_stake: self.holding_stake, total_stake: committee.get_total_stake() }
-        } else if is_lacked && !self.is_replaced(committee) {
-            Shortage::OwnCopy
-        } else if needs_keepers && self.keeper_count > 0 && !is_kept {
-            Shortage::SingleCopy
-        } else {
-            return None;
-        };
-        Some(if self.has_stored_copy() { shortage } else { Shortage::NoCopy })
-    }
-}
-
-/// Returns how long each member keeps a block. A silent one may keep it for ever.
-fn list_lifetimes(
+/// Whether a quorum has answered, and the other peers had the time to object.
+pub(crate) fn has_enough_statements(
     committee: &Committee,
     holdings: &BTreeMap<NodeIndex, Holdings>,
-) -> BTreeMap<NodeIndex, u64> {
-    let nodes = committee.get_nodes().chain(holdings.keys().copied());
-    nodes
-        .map(|node| (node, holdings.get(&node).map_or(PERMANENT_LIFETIME_MS, Holdings::get_lifetime_ms)))
-        .collect()
-}
-
-/// Returns the longest time for which more than half of the stake keeps a block.
-fn compute_majority_lifetime_ms(committee: &Committee, lifetimes: &BTreeMap<NodeIndex, u64>) -> u64 {
-    let mut stakes = Vec::from_iter(lifetimes.iter().map(|(node, it)| (*it, committee.get_stake(*node))));
-    stakes.sort_unstable();
-    let mut keeping_stake = 0;
-    let completes_majority = |(_, stake): &(u64, u64)| {
-        keeping_stake += stake;
-        is_majority(committee, keeping_stake)
-    };
-    stakes.into_iter().rfind(completes_majority).map_or(0, |(lifetime_ms, _)| lifetime_ms)
-}
-
-/// Returns whether the expired blocks of `stated` are older than `lifetime_ms`, which must not exceed its own.
-/// `expired_height` alone does not show that, because it includes what an earlier, shorter `retention` pruned.
-fn has_outlived(stated: &Holdings, lifetime_ms: u64) -> bool {
-    let get_age_ms = |start: LogStart| stated.final_timestamp_us.saturating_sub(start.timestamp_us) / 1000;
-    lifetime_ms == 0
-        || has_overlap(&stated.held_ranges, &(0..=stated.expired_height))
-        || stated.log_start.is_some_and(|start| get_age_ms(start) >= lifetime_ms)
-}
-
-impl Subject {
-    pub fn from_own_node(own_node: Option<NodeIndex>, holdings: &BTreeMap<NodeIndex, Holdings>) -> Self {
-        let lifetime_ms = own_node.and_then(|node| holdings.get(&node)).map(Holdings::get_lifetime_ms);
-        Self { own_node, lifetime_ms: lifetime_ms.unwrap_or(0) }
-    }
-}
-
-/// Statements are not simultaneous. So a node whose final block is from `current_timestamp_us` or later counts
-/// as holding the blocks that followed it, up to `last_height`.
-pub(crate) fn extend_current_holdings(
-    holdings: &mut BTreeMap<NodeIndex, Holdings>,
-    last_height: u64,
-    current_timestamp_us: u64,
-) {
-    for stated in holdings.values_mut() {
-        if stated.final_timestamp_us >= current_timestamp_us
-            && let Some(range) = stated.held_ranges.last_mut().filter(|it| *it.end() == stated.durable_height)
-        {
-            *range = *range.start()..=last_height.max(*range.end());
-        }
-    }
+    assessor: &Assessor,
+) -> bool {
+    let stake = holdings.keys().map(|node| committee.get_stake(*node)).sum();
+    assessor.node.is_none() || (!assessor.is_first_round && committee.is_quorum(stake))
 }
 
 /// Splits the heights from 1 to `last_height` into ranges of equal coverage.
-///
-/// Only observers and the assessing node count in `keeper_count`, so that a lying verifier cannot report a shortage.
-/// `holdings` must be well formed.
-pub(crate) fn compute_coverage(
+fn compute_coverage(
     committee: &Committee,
     holdings: &BTreeMap<NodeIndex, Holdings>,
-    subject: Subject,
+    assessor: &Assessor,
     last_height: u64,
 ) -> Vec<(RangeInclusive<u64>, Coverage)> {
     let mut changes: BTreeMap<u64, Vec<(SelectCounter, i128)>> = BTreeMap::from([(1, Vec::new())]);
     let mut add_ranges = |ranges: &[RangeInclusive<u64>], select: SelectCounter, amount: u64| {
-        for range in ranges.iter().filter(|range| !range.is_empty()) {
+        for range in ranges {
             changes.entry(*range.start().max(&1)).or_default().push((select, amount.into()));
             changes.entry(range.end() + 1).or_default().push((select, -i128::from(amount)));
         }
     };
-    let (lifetimes, nothing) = (list_lifetimes(committee, holdings), Holdings::default());
-    let majority_lifetime_ms = compute_majority_lifetime_ms(committee, &lifetimes);
-    // Such a majority may have configured its archives only afterwards.
-    let pruning_nodes = holdings.iter().filter(|(_, stated)| stated.expired_height > 0);
-    let pruning_stake: u64 = pruning_nodes.map(|(node, _)| committee.get_stake(*node)).sum();
-    let has_majority_pruned = !is_majority(committee, committee.get_total_stake() - pruning_stake);
-    for (node, lifetime_ms) in lifetimes {
-        let (stated, stake) = (holdings.get(&node).unwrap_or(&nothing), committee.get_stake(node));
-        let is_observer = committee.find_role(node) == Some(Role::Observer);
-        let (expired, unexpired) = ([1..=stated.expired_height], [stated.expired_height + 1..=last_height]);
-        let stored = subtract_ranges([&stated.held_ranges[..], &stated.archived_ranges].concat(), []);
+    for (&node, stated) in holdings {
+        let stake = committee.get_stake(node);
+        let older = stated.find_start_height().map(|height| 1..=height - 1);
+        let pruned = subtract_ranges(stated.accepted_losses.iter().cloned().chain(older), []);
         add_ranges(&stated.held_ranges, |sum| &mut sum.holding_stake, stake);
-        add_ranges(&stored, |sum| &mut sum.copy_count, 1);
-        add_ranges(&stated.archived_ranges, |sum| &mut sum.archived_count, 1);
+        add_ranges(&stated.held_ranges, |sum| &mut sum.copy_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
-        add_ranges(&expired, |sum| &mut sum.expired_stake, stake);
-        let is_permanent = lifetime_ms == PERMANENT_LIFETIME_MS;
-        if is_permanent && (stated.has_retention || !stated.archived_ranges.is_empty()) {
-            add_ranges(&stored, |sum| &mut sum.archive_count, 1);
-        }
-        if lifetime_ms > majority_lifetime_ms || (is_permanent && has_majority_pruned) {
-            add_ranges(&stated.held_ranges, |sum| &mut sum.lasting_count, 1);
-            if is_observer || subject.own_node == Some(node) {
-                // An expired block that awaits archiving is in the data directory alone.
-                let awaited = if is_permanent { &stated.held_ranges[..] } else { &[] };
-                let kept = subtract_ranges([&unexpired, awaited].concat(), []);
-                add_ranges(&kept, |sum| &mut sum.keeper_count, 1);
-            }
-        }
-        if lifetime_ms >= subject.lifetime_ms {
-            // An archive lacks what its node pruned before the archive was configured.
-            let discarded = if is_permanent { &[][..] } else { &expired };
-            let outdated = if has_outlived(stated, subject.lifetime_ms) { discarded } else { &[] };
-            let replaced = subtract_ranges([&stored, outdated].concat(), []);
-            add_ranges(&replaced, |sum| &mut sum.replacement_stake, stake);
-            add_ranges(discarded, |sum| &mut sum.expired_replacement_stake, stake);
-            add_ranges(&replaced, |sum| &mut sum.replacement_count, 1);
-            if is_observer {
-                add_ranges(&unexpired, |sum| &mut sum.observer_count, 1);
-                add_ranges(&stated.held_ranges, |sum| &mut sum.holding_observer_count, 1);
-            }
+        add_ranges(&pruned, |sum| &mut sum.pruning_stake, stake);
+        add_ranges(&stated.unarchived_ranges, |sum| &mut sum.objecting_stake, stake);
+        if assessor.node == Some(node) {
+            add_ranges(&stated.held_ranges, |sum| &mut sum.own_held_count, 1);
+            add_ranges(&stated.unreadable_ranges, |sum| &mut sum.own_unreadable_count, 1);
+            add_ranges(&stated.accepted_losses, |sum| &mut sum.own_accepted_count, 1);
         }
     }
+    add_ranges(&assessor.archived.stored, |sum| &mut sum.own_listed_count, 1);
+    add_ranges(&assessor.archived.prunable, |sum| &mut sum.own_read_back_count, 1);
     let (mut coverage, mut ranges) = (Coverage::default(), Vec::new());
     let mut changes = changes.into_iter().take_while(|(height, _)| *height <= last_height).peekable();
     while let Some((first_height, amounts)) = changes.next() {
@@ -247,12 +122,64 @@ pub(crate) fn compute_coverage(
     ranges
 }
 
+/// Applies the rule to the heights from 1 to `last_height`. `holdings` must be well formed.
+pub(crate) fn assess_ranges(
+    committee: &Committee,
+    holdings: &BTreeMap<NodeIndex, Holdings>,
+    assessor: &Assessor,
+    last_height: u64,
+) -> Vec<AssessedRange> {
+    let (total_stake, archived) = (committee.get_total_stake(), &assessor.archived);
+    let is_majority = |stake: u64| stake > total_stake / 2;
+    let has_enough_statements = has_enough_statements(committee, holdings, assessor);
+    let assess_range = |(heights, sum): (RangeInclusive<u64>, Coverage)| {
+        let (has_copy, is_accepted) = (sum.copy_count > 0, is_majority(sum.accepting_stake));
+        let is_lacked = if assessor.node.is_some() { sum.own_held_count == 0 } else { !has_copy };
+        let (is_listed, is_read_back) = (sum.own_listed_count > 0, sum.own_read_back_count > 0);
+        let is_disputed =
+            archived.has_archives && !is_read_back && committee.is_blocking(sum.objecting_stake);
+        let is_archived = match archived.is_complete {
+            true => is_listed && (is_read_back || (has_enough_statements && !is_disputed)),
+            false => is_read_back,
+        };
+        let too_few_copies = match has_copy {
+            true => Shortage::Minority { holding_stake: sum.holding_stake, total_stake },
+            false => Shortage::NoCopy,
+        };
+        let shortage = if is_archived || sum.own_accepted_count > 0 {
+            None
+        } else if !is_lacked {
+            // The heights that no majority is meant to hold are the concern of the nodes that lack them.
+            let is_expected = is_majority(total_stake - sum.pruning_stake);
+            (is_expected && !is_majority(sum.holding_stake)).then_some(too_few_copies)
+        } else if is_accepted {
+            // The operator of a node that discards nothing has not given up a block that still exists.
+            let may_exist = has_copy || sum.own_unreadable_count > 0 || assessor.is_first_round;
+            (may_exist && !assessor.is_discarding).then_some(if has_copy {
+                Shortage::OwnCopy
+            } else {
+                Shortage::NoCopy
+            })
+        } else if is_majority(sum.holding_stake) {
+            (is_listed && is_disputed).then_some(Shortage::UnverifiedObject)
+        } else if archived.has_archives && !is_disputed && (is_listed || !archived.is_complete) {
+            Some(Shortage::UnconfirmedArchive)
+        } else {
+            Some(too_few_copies)
+        };
+        AssessedRange { heights, shortage, is_lacked, has_copy, is_accepted, is_archived, is_disputed }
+    };
+    compute_coverage(committee, holdings, assessor, last_height).into_iter().map(assess_range).collect()
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
-    /// The verifiers prune the heights, now or later, and at most one keeper's log holds them.
-    SingleCopy,
-    /// The assessing node lacks the heights, and too few other copies last as long as its own would.
+    /// The assessor lacks the heights. Most verifiers discard them, and some node still holds them.
     OwnCopy,
+    /// The assessor lacks the heights, and its peers have not read back the object that its archives list.
+    UnverifiedObject,
+    /// The assessor's archives may hold the heights, but one is unreachable, or too few verifiers have answered.
+    UnconfirmedArchive,
     Minority {
         holding_stake: u64,
         total_stake: u64,
@@ -271,15 +198,20 @@ impl fmt::Display for RangeAtRisk {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (first, last) = (self.heights.start(), self.heights.end());
         match self.shortage {
-            Shortage::SingleCopy => write!(
-                formatter,
-                "the verifiers prune heights {first} to {last}, after which only one reachable node holds them, or none; \
-                 they need a second observer or an archive"
-            ),
             Shortage::OwnCopy => write!(
                 formatter,
-                "this node lacks heights {first} to {last}, and too few others keep them as long; empty no disk \
-                 until the backfill ends"
+                "this node lacks heights {first} to {last}, which most verifiers discard; empty no disk until the \
+                 backfill ends"
+            ),
+            Shortage::UnverifiedObject => write!(
+                formatter,
+                "this node lacks heights {first} to {last}, which its peers have not read back from their archives; \
+                 empty no disk until the backfill ends"
+            ),
+            Shortage::UnconfirmedArchive => write!(
+                formatter,
+                "heights {first} to {last} may be archived, but an archive or a third of the stake does not answer; \
+                 empty no disk until it does"
             ),
             Shortage::Minority { holding_stake, total_stake } => write!(
                 formatter,
@@ -288,8 +220,8 @@ impl fmt::Display for RangeAtRisk {
             ),
             Shortage::NoCopy => write!(
                 formatter,
-                "no reachable node holds heights {first} to {last}; start or restore a node that does, or run \
-                 `attestlog accept-loss --heights {first}-{last}`"
+                "no reachable node holds heights {first} to {last}; start or restore a node that does, add an archive \
+                 that does to `archives`, or run `attestlog accept-loss --heights {first}-{last}`"
             ),
         }
     }
@@ -307,37 +239,33 @@ pub fn describe_ranges_at_risk(ranges: &[RangeAtRisk]) -> Option<String> {
     (!messages.is_empty()).then(|| messages.join("; "))
 }
 
-/// Returns the heights up to `last_height` that too few of `holdings` store, ascending, except those whose loss
-/// `own_node` has accepted. `holdings` must be well formed.
+/// Returns the heights up to `last_height` that break the rule, ascending. `holdings` must be well formed.
 ///
-/// `current_timestamp_us` is that of `extend_current_holdings`.
+/// Statements are not simultaneous. So a node whose final block is from `current_timestamp_us` or later counts as holding
+/// the blocks that followed it.
 pub fn list_ranges_at_risk(
     committee: &Committee,
     mut holdings: BTreeMap<NodeIndex, Holdings>,
-    own_node: Option<NodeIndex>,
+    assessor: &Assessor,
     last_height: u64,
     current_timestamp_us: u64,
 ) -> Vec<RangeAtRisk> {
-    let own = own_node.and_then(|node| holdings.get(&node));
-    let accepted_losses = own.map(|own| own.accepted_losses.clone()).unwrap_or_default();
-    let lacked_ranges = own.map(Holdings::list_lacked_ranges).unwrap_or_default();
-    extend_current_holdings(&mut holdings, last_height, current_timestamp_us);
-    let coverage =
-        compute_coverage(committee, &holdings, Subject::from_own_node(own_node, &holdings), last_height);
-    // Expired heights show a lack of keepers. Until there are any, the others have to.
-    let has_expired = coverage.iter().any(|(_, coverage)| !coverage.can_majority_keep(committee));
+    for stated in holdings.values_mut().filter(|stated| stated.final_timestamp_us >= current_timestamp_us) {
+        if let Some(range) = stated.held_ranges.last_mut().filter(|it| *it.end() == stated.durable_height) {
+            *range = *range.start()..=last_height.max(*range.end());
+        }
+    }
     let mut ranges: Vec<RangeAtRisk> = Vec::new();
-    for (heights, coverage) in coverage {
-        let needs_keepers = !has_expired || !coverage.can_majority_keep(committee);
-        let is_lacked = has_overlap(&lacked_ranges, &heights);
-        let Some(shortage) = coverage.find_shortage(committee, is_lacked, needs_keepers) else { continue };
-        for heights in subtract_ranges([heights], accepted_losses.clone()) {
-            match ranges.last_mut() {
-                Some(last) if last.shortage == shortage && last.heights.end() + 1 == *heights.start() => {
-                    last.heights = *last.heights.start()..=*heights.end();
-                }
-                _ => ranges.push(RangeAtRisk { heights, shortage }),
+    for AssessedRange { heights, shortage, .. } in assess_ranges(committee, &holdings, assessor, last_height)
+    {
+        match (shortage, ranges.last_mut()) {
+            (None, _) => {}
+            (Some(shortage), Some(last))
+                if last.shortage == shortage && last.heights.end() + 1 == *heights.start() =>
+            {
+                last.heights = *last.heights.start()..=*heights.end();
             }
+            (Some(shortage), _) => ranges.push(RangeAtRisk { heights, shortage }),
         }
     }
     ranges

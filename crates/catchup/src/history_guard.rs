@@ -1,21 +1,22 @@
 //! Decides from the peers' statements whether the log is safe, and whether the history gate may open.
 //!
-//! For each block, verifiers with more than half of the stake either hold it, are behind their gates, or lie.
+//! For each block that is neither archived nor given up, verifiers with more than half of the stake either hold it, are behind their gates, or lie.
 //! That is true of the block's voters, and a wipe only moves one behind its gate. It leaves by holding the
 //! block, or on statements from another such majority. A signer may be wiped before its statement arrives,
 //! but if it has left its gate again, it did so on later statements, whose signers are then that majority.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use attestlog_replica::Replica;
+use attestlog_storage::GapAssessment;
 use attestlog_types::holdings::{Holdings, has_overlap, subtract_ranges};
 use attestlog_types::{Committee, NodeIndex, Role};
 use borsh::BorshSerialize;
 
-use crate::coverage::{Coverage, RangeAtRisk, Subject, compute_coverage, list_ranges_at_risk};
-use crate::readiness::HoldingsSurvey;
+use crate::coverage::{
+    AssessedRange, Assessor, RangeAtRisk, Shortage, assess_ranges, has_enough_statements, list_ranges_at_risk,
+};
 use crate::statements::StatementPoll;
 use crate::{Output, SyncReply};
 
@@ -29,7 +30,7 @@ pub(crate) struct HistoryGuard {
     poll: StatementPoll,
     /// `Action::CheckHistory` has no answer yet.
     is_checking: bool,
-    /// See `HoldingsSurvey::is_own_gap_safe`.
+    /// See `CatchUp::is_own_gap_safe`.
     is_own_gap_safe: bool,
     first_round_end_us: Option<u64>,
     next_assessment_us: u64,
@@ -43,8 +44,6 @@ pub(crate) struct HistoryGuard {
     is_backfill_urgent: bool,
     /// The lacked heights that every member has stated to lack too.
     unobtainable_ranges: Vec<RangeInclusive<u64>>,
-    /// The statements of the last assessment, once every peer has had time to answer.
-    survey: Option<Arc<HoldingsSurvey>>,
 }
 
 impl HistoryGuard {
@@ -61,7 +60,6 @@ impl HistoryGuard {
             is_shortage_unconfirmed: false,
             is_backfill_urgent: false,
             unobtainable_ranges: Vec::new(),
-            survey: None,
         }
     }
 
@@ -82,19 +80,19 @@ impl HistoryGuard {
         self.ranges_at_risk.as_deref().filter(|_| !self.is_shortage_unconfirmed)
     }
 
-    pub fn get_survey(&self) -> Option<Arc<HoldingsSurvey>> {
-        self.survey.clone()
+    pub fn is_own_gap_safe(&self) -> bool {
+        self.is_own_gap_safe
     }
 
     /// Call it when the node's final height jumps, which the last assessment does not cover.
     pub fn reset_assessment(&mut self) {
-        (self.ranges_at_risk, self.survey, self.next_assessment_us) = (None, None, 0);
-        self.is_own_gap_safe = false;
+        (self.ranges_at_risk, self.is_own_gap_safe, self.next_assessment_us) = (None, false, 0);
     }
 
     /// Returns the peers that state that they hold any of `heights`, in ascending order.
     pub fn list_holders(&self, heights: &RangeInclusive<u64>) -> Vec<NodeIndex> {
-        let holders = self.poll.iter_holdings().filter(|(_, stated)| stated.stores_any(heights));
+        let holders =
+            self.poll.iter_holdings().filter(|(_, stated)| has_overlap(&stated.held_ranges, heights));
         holders.map(|(peer, _)| peer).collect()
     }
 
@@ -143,59 +141,45 @@ impl HistoryGuard {
             return;
         }
         self.next_assessment_us = now_us + ASSESSMENT_INTERVAL_US;
-        let membership = replica.get_membership();
-        let (committee, node, own) =
-            (membership.epochs.get_latest(), replica.node, replica.chain.get_reader().read_holdings());
+        let (membership, reader) = (replica.get_membership(), replica.chain.get_reader());
+        let (committee, node, own) = (membership.epochs.get_latest(), replica.node, reader.read_holdings());
         let holdings: BTreeMap<NodeIndex, Holdings> =
             self.poll.iter_holdings().chain([(node, &own)]).map(|(peer, it)| (peer, it.clone())).collect();
         let has_all_statements = committee.get_nodes().all(|peer| holdings.contains_key(&peer));
         let is_round_complete =
             has_all_statements || self.first_round_end_us.is_some_and(|end_us| now_us >= end_us);
-        let lacked_ranges = own.list_lacked_ranges();
-        let subject = Subject::from_own_node(Some(node), &holdings);
-        let mut lacked = compute_coverage(committee, &holdings, subject, own.durable_height);
-        lacked.retain(|(heights, _)| has_overlap(&lacked_ranges, heights));
-
-        // A peer that falls silent gains no blocks by that, so an earlier conclusion lasts until a copy appears.
-        let (lost, stored): (Vec<_>, Vec<_>) = lacked.iter().partition(|(_, it)| !it.has_stored_copy());
-        let lost = lost.into_iter().filter(|_| has_all_statements).map(|(heights, _)| heights.clone());
-        let stored = stored.into_iter().map(|(heights, _)| heights.clone());
-        self.unobtainable_ranges = subtract_ranges(self.unobtainable_ranges.drain(..).chain(lost), stored);
-        replica.chain.get_reader().set_unobtainable_ranges(self.unobtainable_ranges.clone());
-
-        // A wipe erases the pruned height. After `retention` was raised, no held block has expired to restore it.
-        if let Some(gap) = lacked_ranges.first().filter(|gap| *gap.start() == own.expired_height + 1)
-            && own.has_retention
-            && has_all_statements
-            && is_unavailable(*gap.end())
-            && lacked.iter().all(|(heights, it)| heights.start() > gap.end() || it.is_discarded(committee))
-        {
-            replica.chain.get_reader().record_discarded_height(*gap.end());
-        }
-
-        // A verifier's vote does not wait for lasting copies. Another role may be one of the last keepers, so it
-        // waits while a peer can supply the heights.
-        let blocks_gate = |(heights, coverage): &(RangeInclusive<u64>, Coverage)| {
-            let has_source =
-                (coverage.copy_count > 0 || !is_round_complete) && !is_unavailable(*heights.end());
-            !(coverage.is_settled(committee) || coverage.is_pruned(committee))
-                || (replica.role != Role::Verifier && has_source && !coverage.is_replaced(committee))
+        let assessor = Assessor {
+            node: Some(node),
+            archived: reader.get_archived_heights(),
+            is_discarding: reader.discards_expired_blocks(),
+            is_first_round: !is_round_complete,
         };
-        lacked.retain(blocks_gate);
-        self.is_own_gap_safe |= lacked.iter().all(|(_, it)| has_all_statements && it.copy_count == 0);
-        if self.is_checking && lacked.is_empty() {
+        let mut lacked = assess_ranges(committee, &holdings, &assessor, own.durable_height);
+        lacked.retain(|range| range.is_lacked);
+        reader.set_gap_assessment(self.assess_gaps(&lacked, has_all_statements));
+
+        let blocks_gate = |range: &&AssessedRange| match range.shortage {
+            None | Some(Shortage::UnverifiedObject) => false,
+            // The vote never waits for an archive.
+            Some(Shortage::UnconfirmedArchive) => !has_enough_statements(committee, &holdings, &assessor),
+            Some(_) if range.is_accepted => {
+                let has_source =
+                    (range.has_copy || !is_round_complete) && !is_unavailable(*range.heights.end());
+                replica.role != Role::Verifier && has_source
+            }
+            Some(_) => true,
+        };
+        let blocking = Vec::from_iter(lacked.iter().filter(blocks_gate));
+        self.is_own_gap_safe |= blocking.iter().all(|range| has_all_statements && !range.has_copy);
+        if self.is_checking && blocking.is_empty() {
             self.is_checking = false;
             outputs.push(Output::HistoryChecked);
         }
 
         let current_us = own.final_timestamp_us.saturating_sub(self.poll.get_validity_us() + MAX_LAG_US);
-        self.survey = is_round_complete.then(|| {
-            let mut survey = HoldingsSurvey::new(holdings.clone(), own.durable_height, current_us);
-            survey.is_own_gap_safe = self.is_own_gap_safe;
-            Arc::new(survey)
-        });
         let has_outdated_statement = holdings.values().any(|stated| stated.final_timestamp_us < current_us);
-        let ranges = list_ranges_at_risk(committee, holdings, Some(node), own.durable_height, current_us);
+        let ranges = list_ranges_at_risk(committee, holdings, &assessor, own.durable_height, current_us);
+        let lacked_ranges = select_heights(&lacked, |_| true);
         self.is_backfill_urgent = self.is_checking
             || (is_round_complete && ranges.iter().any(|range| has_overlap(&lacked_ranges, &range.heights)));
         let previous_us = std::mem::replace(&mut self.final_timestamp_us, own.final_timestamp_us);
@@ -211,4 +195,28 @@ impl HistoryGuard {
             && self.get_ranges_at_risk().is_none_or(<[_]>::is_empty);
         self.ranges_at_risk = (is_round_complete || ranges.is_empty()).then_some(ranges);
     }
+
+    fn assess_gaps(&mut self, lacked: &[AssessedRange], has_all_statements: bool) -> GapAssessment {
+        // A peer that falls silent gains no blocks by that, so an earlier conclusion lasts until a copy appears.
+        let lost = select_heights(lacked, |range| has_all_statements && !range.has_copy);
+        let stored = select_heights(lacked, |range| range.has_copy);
+        self.unobtainable_ranges = subtract_ranges(self.unobtainable_ranges.drain(..).chain(lost), stored);
+        let is_settled = |range: &AssessedRange| {
+            let is_unobtainable =
+                || subtract_ranges([range.heights.clone()], self.unobtainable_ranges.clone()).is_empty();
+            !range.has_copy && (range.is_archived || (range.is_accepted && is_unobtainable()))
+        };
+        GapAssessment {
+            unobtainable_ranges: self.unobtainable_ranges.clone(),
+            settled_ranges: select_heights(lacked, is_settled),
+            disputed_ranges: select_heights(lacked, |range| range.is_disputed),
+        }
+    }
+}
+
+fn select_heights(
+    ranges: &[AssessedRange],
+    is_selected: impl Fn(&AssessedRange) -> bool,
+) -> Vec<RangeInclusive<u64>> {
+    subtract_ranges(ranges.iter().filter(|range| is_selected(range)).map(|range| range.heights.clone()), [])
 }

@@ -23,9 +23,9 @@ mod target;
 mod window;
 
 pub use catch_up::{CatchUp, CatchUpConfig, Output, Resources, StateLoader};
-pub use coverage::{RangeAtRisk, Shortage, describe_ranges_at_risk, list_ranges_at_risk};
+pub use coverage::{Assessor, RangeAtRisk, Shortage, describe_ranges_at_risk, list_ranges_at_risk};
 pub use message::{SyncMessage, SyncReply, SyncRequest};
-pub use readiness::{HoldingsSurvey, MemberHealth, state_readiness};
+pub use readiness::{MemberHealth, state_readiness};
 pub use server::answer_request;
 pub use serving_queue::{Priority, ServingQueue};
 pub use statements::HoldingStatement;

@@ -1,7 +1,6 @@
 //! Threads for work that no vote waits for.
 
 mod directory_watch;
-mod peer_lifetimes;
 
 use std::sync::Arc;
 use std::thread::sleep;
@@ -25,7 +24,6 @@ const MIN_SNAPSHOT_INTERVAL_ENTRIES: u64 = 4_000_000;
 
 pub fn start_maintenance(shared: &Arc<Shared>, maintenance: Maintenance) -> std::io::Result<()> {
     directory_watch::watch_data_directory(shared)?;
-    peer_lifetimes::record_peer_lifetimes(shared)?;
     shared.spawn_thread("maintenance", move |_| {
         // Sealing then waits for the end of a sequencer's term.
         lower_thread_priority();

@@ -82,7 +82,7 @@ impl CatchUpThread {
     fn publish_history(&self, shared: &Shared) {
         let ranges = self.catch_up.get_ranges_at_risk();
         let mut board = shared.status.lock();
-        board.holdings_survey = self.catch_up.get_holdings_survey();
+        board.is_own_gap_safe = self.catch_up.is_own_gap_safe();
         board.is_history_safe = ranges.is_some_and(<[_]>::is_empty);
         board.problems.set_problem(ProblemKind::HistoryAtRisk, ranges.and_then(describe_ranges_at_risk));
     }

@@ -35,9 +35,8 @@ pub struct StatusBoard {
     pub catch_up: Option<CatchUpProgress>,
     /// False while unknown.
     pub is_history_safe: bool,
-    pub holdings_survey: Option<std::sync::Arc<attestlog_catchup::HoldingsSurvey>>,
-    /// The last `Holdings::lifetime_ms` that each node has stated.
-    pub peer_lifetimes_ms: std::collections::BTreeMap<attestlog_types::NodeIndex, u64>,
+    /// See `CatchUp::is_own_gap_safe`.
+    pub is_own_gap_safe: bool,
     pub finality_latency_us: u64,
     pub vote_heights: Vec<u64>,
     /// Set and cleared by whichever thread detects them.
@@ -115,8 +114,7 @@ impl Shared {
     /// An old copy of a data directory looks intact, and so passes no history gate. Its node votes, but an operator
     /// must not take it for one that has its blocks again.
     fn has_unsafe_gap(&self, board: &StatusBoard) -> bool {
-        board.holdings_survey.as_ref().is_none_or(|survey| !survey.is_own_gap_safe)
-            && self.replica.chain.get_reader().count_missing_blocks() > 0
+        !board.is_own_gap_safe && self.replica.chain.get_reader().count_missing_blocks() > 0
     }
 
     /// Refreshes the gauges that nothing updates between scrapes.

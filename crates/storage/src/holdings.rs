@@ -2,9 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use attestlog_types::holdings::{
-    Holdings, LogStart, MAX_HOLDING_RANGES, PERMANENT_LIFETIME_MS, count_heights, subtract_ranges,
-};
+use attestlog_types::holdings::{Holdings, LogStart, MAX_HOLDING_RANGES, count_heights, subtract_ranges};
 use attestlog_types::{Genesis, Hash};
 
 use crate::catalog::HeldRange;
@@ -12,22 +10,30 @@ use crate::error::StorageError;
 use crate::log::LogState;
 use crate::reader::LogReader;
 
-/// What the node's configuration and its operator say about old blocks.
+/// What the peers' statements show about the heights that the log lacks.
+#[derive(Clone, Debug, Default)]
+pub struct GapAssessment {
+    /// No member holds them.
+    pub unobtainable_ranges: Vec<RangeInclusive<u64>>,
+    /// No member holds them, and they are archived, or their loss is accepted.
+    pub settled_ranges: Vec<RangeInclusive<u64>>,
+    /// The peers have not read them back from their archives. They count as missing, even if expired and listed.
+    pub disputed_ranges: Vec<RangeInclusive<u64>>,
+}
+
+/// What the node's operator and its peers say about old blocks.
 #[derive(Default)]
 pub(crate) struct HistoryPolicy {
     pub accepted_losses: Vec<RangeInclusive<u64>>,
-    /// See [`LogReader::record_discarded_height`].
-    pub discarded_height: Option<u64>,
-    /// See [`LogReader::set_unobtainable_ranges`].
-    unobtainable_ranges: Vec<RangeInclusive<u64>>,
+    pub gaps: GapAssessment,
     /// The heights of the segments that were renamed after a read error.
     pub quarantined_ranges: Vec<RangeInclusive<u64>>,
 }
 
 impl LogState {
-    fn find_lifetime_ms(&self) -> Option<u64> {
-        let retention = self.retention.filter(|retention| !retention.has_archives)?;
-        Some(retention.max_age.as_millis().min((PERMANENT_LIFETIME_MS - 1).into()) as u64)
+    /// Returns the heights whose blocks may be on the disk, and cannot be read for now.
+    pub fn list_unreadable_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        [&self.list_damaged_ranges()[..], &self.policy.quarantined_ranges].concat()
     }
 
     pub fn list_damaged_ranges(&self) -> Vec<RangeInclusive<u64>> {
@@ -36,7 +42,7 @@ impl LogState {
 
     fn list_awaited_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {
         let stored = self.policy.quarantined_ranges.clone();
-        let lost = subtract_ranges(self.policy.unobtainable_ranges.clone(), stored);
+        let lost = subtract_ranges(self.policy.gaps.unobtainable_ranges.clone(), stored);
         subtract_ranges(
             self.list_missing_ranges(genesis),
             lost.into_iter().chain(self.list_abandoned_ranges()),
@@ -53,60 +59,62 @@ fn limit_ranges(mut ranges: Vec<RangeInclusive<u64>>) -> Vec<RangeInclusive<u64>
 }
 
 impl LogReader {
-    /// With retention, this reads the headers of one frame.
+    /// Omits what only clients get. On a node that discards blocks, it reads the headers of one frame.
     pub fn read_holdings(&self) -> Holdings {
         // One state gives every list. Otherwise a concurrent repair leaves a gap that is not awaited.
         let state = self.log.state.read();
-        let (damaged_ranges, awaited_ranges) =
-            (state.list_damaged_ranges(), state.list_awaited_ranges(&self.log.genesis));
-        let (ranges, expiry_us) = (state.compute_ranges(), state.compute_expiry_us());
-        let excluded = damaged_ranges.iter().cloned().chain([state.durable_height + 1..=u64::MAX]);
+        let (ranges, accepted_losses) = (state.compute_ranges(), state.policy.accepted_losses.clone());
+        let excluded = state.list_damaged_ranges().into_iter().chain([state.durable_height + 1..=u64::MAX]);
+        let held_ranges = subtract_ranges(ranges.iter().map(HeldRange::get_heights), excluded);
+        let settled = held_ranges.iter().chain(&accepted_losses).cloned();
         let mut holdings = Holdings {
             durable_height: state.durable_height,
             final_timestamp_us: state.chain.get_tip().header.timestamp_us,
-            held_ranges: limit_ranges(subtract_ranges(ranges.iter().map(HeldRange::get_heights), excluded)),
-            archived_ranges: limit_ranges(state.archived.stored.clone()),
-            accepted_losses: limit_ranges(state.policy.accepted_losses.clone()),
-            has_retention: expiry_us.is_some(),
-            expired_height: state.pruned_height,
-            lifetime_ms: state.find_lifetime_ms(),
-            unreadable_ranges: Vec::new(),
-            awaited_ranges: limit_ranges(awaited_ranges),
-            log_start: None,
-            peer_log_starts: Vec::new(),
+            unreadable_ranges: limit_ranges(subtract_ranges(state.list_unreadable_ranges(), settled)),
+            awaited_ranges: limit_ranges(state.list_awaited_ranges(&self.log.genesis)),
+            // The blocks of a log that has forked may be replaced ones.
+            held_ranges: if state.fork_height.is_some() { Vec::new() } else { limit_ranges(held_ranges) },
+            ..Holdings::default()
         };
-        let first_range =
-            ranges.first().filter(|range| Some(range.first_height) == holdings.find_start_height());
-        holdings.log_start = first_range.map(|range| LogStart {
-            height: range.first_height,
-            first_position: range.first_position,
-            timestamp_us: range.first_timestamp_us,
-        });
-        let policy = &state.policy;
-        let file_ranges = [&damaged_ranges, &policy.quarantined_ranges, &Vec::new()];
-        let settled = [&holdings.held_ranges, &holdings.archived_ranges, &policy.accepted_losses];
-        let flatten = |lists: [&Vec<_>; 3]| lists.into_iter().flatten().cloned().collect::<Vec<_>>();
-        holdings.unreadable_ranges = limit_ranges(subtract_ranges(flatten(file_ranges), flatten(settled)));
-        if state.fork_height.is_some() {
-            holdings.withdraw_copies();
+        if state.archived.has_archives {
+            let unarchived = subtract_ranges(holdings.held_ranges.clone(), state.archived.prunable.clone());
+            holdings.unarchived_ranges = limit_ranges(unarchived);
+        } else if let Some(range) =
+            ranges.first().filter(|it| Some(it.first_height) == holdings.find_start_height())
+        {
+            let HeldRange { first_height: height, first_position, first_timestamp_us: timestamp_us, .. } =
+                *range;
+            holdings.log_start = Some(LogStart { height, first_position, timestamp_us });
         }
+        let discarding = state.compute_expiry_us().zip(state.find_discarded_height());
         drop(state);
-        if let Some(height) = expiry_us.and_then(|expiry_us| self.find_expired_height(&ranges, expiry_us)) {
-            holdings.expired_height = holdings.expired_height.max(height);
-        }
+        let discarded = discarding.map(|(expiry_us, height)| {
+            1..=height.max(self.find_expired_height(&ranges, expiry_us).unwrap_or(0))
+        });
+        holdings.accepted_losses =
+            limit_ranges(subtract_ranges(accepted_losses.into_iter().chain(discarded), []));
         holdings
+    }
+
+    /// Adds what the node has found in its archives to the result of [`Self::read_holdings`].
+    pub fn read_holdings_with_archives(&self) -> Holdings {
+        let archived = self.get_archived_heights();
+        Holdings {
+            archived_ranges: limit_ranges(archived.stored),
+            has_unlisted_archive: archived.has_archives && !archived.is_complete,
+            ..self.read_holdings()
+        }
+    }
+
+    /// Returns the timestamp before which blocks have expired, or `None` without retention.
+    pub fn get_expiry_us(&self) -> Option<u64> {
+        self.log.state.read().compute_expiry_us()
     }
 
     /// Returns the highest held height before `expiry_us`. The times of the blocks in a gap are unknown.
     fn find_expired_height(&self, ranges: &[HeldRange], expiry_us: u64) -> Option<u64> {
         let range = ranges.iter().rfind(|range| range.first_timestamp_us < expiry_us)?;
         Some(range.last_height.min(self.find_height_by_time(expiry_us).ok()?? - 1))
-    }
-
-    /// Records that the other nodes have discarded the blocks up to `height` on purpose, and that no copy exists.
-    /// Maintenance then counts them as pruned. Call it only with retention.
-    pub fn record_discarded_height(&self, height: u64) {
-        self.log.state.write().policy.discarded_height = Some(height);
     }
 
     /// Returns the highest height up to `last_height` that may belong to a log which had reached `last_height` by
@@ -120,9 +128,8 @@ impl LogReader {
         Ok(range.map_or(0, |range| range.last_height.min(later_height - 1)))
     }
 
-    /// Replaces the heights that no member stores, by their own statements.
-    pub fn set_unobtainable_ranges(&self, ranges: Vec<RangeInclusive<u64>>) {
-        self.log.state.write().policy.unobtainable_ranges = ranges;
+    pub fn set_gap_assessment(&self, gaps: GapAssessment) {
+        self.log.state.write().policy.gaps = gaps;
     }
 
     /// Returns the missing heights that may still become readable, so that their absence is no final answer.

@@ -48,6 +48,7 @@ pub use error::{Result, StorageError};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{CrashMode, Fault, MemoryFileSystem};
 pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem};
+pub use holdings::GapAssessment;
 pub use journal::JournalWriter;
 pub use maintenance::Maintenance;
 pub use reader::{LogReader, SealedUntil};

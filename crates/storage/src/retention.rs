@@ -53,19 +53,35 @@ impl LogState {
         self.pruned_height.max(expired_range.map_or(0, |range| range.first_height.saturating_sub(1)))
     }
 
-    /// Returns the expired heights, except those that are known to be in no archive and whose loss is not accepted.
+    /// Returns the expired heights, except those that the archives lack or may lack, and whose loss is not accepted.
     fn list_retired_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let expired = 0..=self.compute_expired_height();
-        if !(self.archived.is_complete && self.retention.is_some_and(|it| it.has_archives)) {
-            return vec![expired];
+        let expired_height = self.compute_expired_height();
+        let mut unarchived = self.policy.gaps.disputed_ranges.clone();
+        if self.archived.is_complete && self.retention.is_some_and(|it| it.has_archives) {
+            unarchived.extend(subtract_ranges([1..=expired_height], self.archived.stored.clone()));
         }
-        let settled = self.archived.stored.iter().chain(&self.policy.accepted_losses).cloned();
-        subtract_ranges([expired.clone()], subtract_ranges([1..=*expired.end()], settled))
+        subtract_ranges(
+            [0..=expired_height],
+            subtract_ranges(unarchived, self.policy.accepted_losses.clone()),
+        )
+    }
+
+    /// Returns the height up to which a log that discards blocks has given them up. It includes the oldest gap once the
+    /// other nodes have discarded that too: after a wipe and a raised retention, no held block shows that it has expired.
+    pub fn find_discarded_height(&self) -> Option<u64> {
+        self.retention.filter(|retention| !retention.has_archives)?;
+        let given_up = subtract_ranges(self.list_abandoned_ranges(), self.policy.accepted_losses.clone());
+        let first_range = given_up.first().filter(|range| *range.start() == 0);
+        Some(first_range.map_or(0, |range| *range.end()).max(self.compute_expired_height()))
     }
 
     /// Returns the heights that the log does not expect to get again.
     pub fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        subtract_ranges(self.policy.accepted_losses.iter().cloned().chain(self.list_retired_ranges()), [])
+        let settled = subtract_ranges(self.policy.gaps.settled_ranges.clone(), self.list_unreadable_ranges());
+        subtract_ranges(
+            [&self.policy.accepted_losses[..], &settled, &self.list_retired_ranges()].concat(),
+            [],
+        )
     }
 
     pub fn list_missing_ranges(&self, genesis: &Genesis) -> Vec<RangeInclusive<u64>> {

@@ -1,4 +1,4 @@
-//! `attestlog accept-loss`: records that the operator gives up on blocks that no node holds.
+//! `attestlog accept-loss`: records that the operator gives up on blocks that no node or archive holds.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -114,7 +114,11 @@ fn check_loss(
         );
         ensure!(
             !has_overlap(&stated.archived_ranges, heights),
-            "the archive of {name} holds blocks of heights {first_height} to {last_height}"
+            "an archive of {name} holds blocks of heights {first_height} to {last_height}"
+        );
+        ensure!(
+            !stated.has_unlisted_archive,
+            "{name} cannot list one of its archives, which may hold the blocks"
         );
     }
     let final_height = holdings.values().map(|stated| stated.durable_height).max().unwrap_or(0);

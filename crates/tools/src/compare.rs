@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use attestlog_catchup::{RangeAtRisk, Shortage, describe_ranges_at_risk, list_ranges_at_risk};
+use attestlog_catchup::{Assessor, RangeAtRisk, describe_ranges_at_risk, list_ranges_at_risk};
 use attestlog_client::Reader;
 use attestlog_types::holdings::Holdings;
 use attestlog_types::wire::{Answer, BlockSelector, Query};
@@ -51,8 +51,7 @@ struct RangeReport {
 
 #[derive(Serialize)]
 struct Comparison {
-    /// Whether every node proved the same header, and a majority of the stake holds each block below it that it
-    /// has not pruned.
+    /// Whether every node proved the same header, and no block below it is at risk.
     identical: bool,
     /// Whether `ranges_at_risk` is empty.
     history_safe: bool,
@@ -82,7 +81,7 @@ pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
         nodes.iter().filter(|node| node.problem.is_some()).map(|node| node.name.clone()).collect();
     let proving_nodes = committee.get_nodes().zip(&nodes).filter(|(_, report)| report.problem.is_none());
     let proving_nodes = Vec::from_iter(proving_nodes.map(|(node, _)| node));
-    let mut ranges = find_ranges_at_risk(&reader, height, &proving_nodes).await;
+    let ranges = find_ranges_at_risk(&reader, height, &proving_nodes).await;
     let epoch = reader.get_committee().epoch;
     ensure!(epoch == committee.epoch, "epoch {epoch} began during the comparison; run it again");
     let create_report = |range: &RangeAtRisk| {
@@ -90,8 +89,6 @@ pub async fn run_compare(arguments: &CompareArguments) -> Result<()> {
         RangeReport { first_height, last_height, problem: range.to_string() }
     };
     let (history_safe, ranges_at_risk) = (ranges.is_empty(), ranges.iter().map(create_report).collect());
-    // A single keeper of the pruned blocks is a choice of the configuration, and no difference between nodes.
-    ranges.retain(|range| range.shortage != Shortage::SingleCopy);
     let identical = chain_heads.len() == 1 && failed_names.is_empty() && ranges.is_empty();
     arguments.output.print_report(&Comparison { identical, history_safe, height, nodes, ranges_at_risk })?;
     ensure!(chain_heads.len() <= 1, "nodes hold {} different blocks at height {height}", chain_heads.len());
@@ -111,7 +108,8 @@ async fn find_ranges_at_risk(
 ) -> Vec<RangeAtRisk> {
     let holdings = wait_for_current_holdings(|| read_all_holdings(reader), max_height, proving_nodes).await;
     let (last_height, current_us) = find_checked_end(&holdings, max_height);
-    list_ranges_at_risk(&reader.get_committee(), holdings, None, last_height, current_us)
+    let assessor = Assessor::from_tool(&holdings);
+    list_ranges_at_risk(&reader.get_committee(), holdings, &assessor, last_height, current_us)
 }
 
 /// Returns the last height to check, and the timestamp from which a node counts as holding the blocks up to it.
@@ -191,7 +189,7 @@ mod tests {
         };
         let holdings = wait_for_current_holdings(read_holdings, 11, &[0, 1]).await;
         let (last_height, current_us) = find_checked_end(&holdings, 11);
-        let ranges = list_ranges_at_risk(&committee, holdings, None, last_height, current_us);
+        let ranges = list_ranges_at_risk(&committee, holdings, &Assessor::default(), last_height, current_us);
         ranges.into_iter().flat_map(|range| range.heights).collect()
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use attestlog_client::{BlockCursor, BlockStream, NodeError, ReadError, Reader};
+use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::wire::{BlockSelector, LoggedEntry, Query, QueryError};
 use attestlog_types::{Block, Currency, CurrencySource, Genesis, Header};
 use clap::Args;
@@ -80,12 +81,16 @@ fn is_refusal(error: &ReadError) -> bool {
     )
 }
 
-/// Returns the earliest header from which a node that answers holds the rest of the log. It tries each node's first
+/// Returns the earliest header from which a node that answers holds the rest of the log, or has it in its archives.
+/// It tries each node's first
 /// height, because a node may lie or have pruned again.
 pub async fn read_oldest_header(reader: &Reader) -> Result<Header, ReadError> {
     let list_heights = async || {
         let holdings = read_all_holdings(reader).await;
-        holdings.values().filter_map(|holdings| Some(*holdings.held_ranges.last()?.start())).collect()
+        let readable = holdings
+            .into_values()
+            .map(|it| subtract_ranges([it.held_ranges, it.archived_ranges].concat(), []));
+        readable.filter_map(|ranges| Some(*ranges.last()?.start())).collect()
     };
     let read_header =
         async |height: u64| Ok(reader.read_finality(BlockSelector::Height(height.max(1))).await?.header);

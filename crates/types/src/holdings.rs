@@ -8,8 +8,6 @@ use crate::NodeIndex;
 
 /// The most ranges in each list of [`Holdings`].
 pub const MAX_HOLDING_RANGES: usize = 256;
-/// The result of [`Holdings::get_lifetime_ms`] for a node that never discards a block.
-pub const PERMANENT_LIFETIME_MS: u64 = 1 << 62;
 
 /// Each list ascends, and its ranges are disjoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,23 +18,22 @@ pub struct Holdings {
     pub final_timestamp_us: u64,
     /// The heights up to `durable_height` whose blocks are in the log, without known damage.
     pub held_ranges: Vec<RangeInclusive<u64>>,
-    /// The heights in the node's archive directory.
-    pub archived_ranges: Vec<RangeInclusive<u64>>,
-    /// The heights whose loss the node's operator has accepted.
+    /// The held heights that the node has not read back from each of its archives. Empty without archives.
+    pub unarchived_ranges: Vec<RangeInclusive<u64>>,
+    /// The heights whose loss the node's operator has accepted, by `accept-loss` or by a retention without archives.
     pub accepted_losses: Vec<RangeInclusive<u64>>,
-    pub has_retention: bool,
-    /// The blocks up to this height are older than the node's retention, whether or not it has pruned them yet.
-    pub expired_height: u64,
-    /// How long the node keeps a block, in its log or its archive. `None` if it never discards one.
-    pub lifetime_ms: Option<u64>,
-    /// The heights whose files in the log or the archive are damaged, missing or unverified, which may pass.
+    /// The heights whose files in the log are damaged or unverified, which may pass.
     pub unreadable_ranges: Vec<RangeInclusive<u64>>,
     /// The heights that the node lacks, and expects to get by a backfill or a repair.
     pub awaited_ranges: Vec<RangeInclusive<u64>>,
-    /// The block of [`Self::find_start_height`], unless the node stores an older one that awaits a repair.
+    /// The block of [`Self::find_start_height`], unless the node has archives, or an older block that awaits a repair.
     pub log_start: Option<LogStart>,
     /// The `log_start` that each peer has last stated, for a client that cannot reach that peer. Peers get none.
     pub peer_log_starts: Vec<(NodeIndex, LogStart)>,
+    /// The heights that the node's archives list, for the operator's tools. Peers get none.
+    pub archived_ranges: Vec<RangeInclusive<u64>>,
+    /// `archived_ranges` lacks an archive that the node could not list.
+    pub has_unlisted_archive: bool,
 }
 
 /// The oldest block of a node that will not get an older one.
@@ -48,24 +45,10 @@ pub struct LogStart {
 }
 
 impl Holdings {
-    pub fn get_lifetime_ms(&self) -> u64 {
-        self.lifetime_ms.unwrap_or(PERMANENT_LIFETIME_MS)
-    }
-
     /// Returns the oldest held height, unless that is 1 or the node expects older blocks.
     pub fn find_start_height(&self) -> Option<u64> {
         let height = self.held_ranges.first().map(|range| *range.start()).filter(|height| *height > 1)?;
         self.awaited_ranges.first().is_none_or(|range| *range.start() >= height).then_some(height)
-    }
-
-    /// Makes a node whose log has forked claim nothing.
-    pub fn withdraw_copies(&mut self) {
-        (self.held_ranges, self.archived_ranges, self.log_start) = Default::default();
-    }
-
-    /// Returns whether the node's log or archive holds any of `heights`.
-    pub fn stores_any(&self, heights: &RangeInclusive<u64>) -> bool {
-        has_overlap(&self.held_ranges, heights) || has_overlap(&self.archived_ranges, heights)
     }
 
     /// Also ensures that the height after each range does not overflow.
@@ -75,19 +58,11 @@ impl Holdings {
                 && ranges.iter().all(|range| !range.is_empty() && *range.end() < u64::MAX)
                 && ranges.windows(2).all(|pair| pair[0].end() < pair[1].start())
         };
-        self.expired_height.max(self.durable_height) < u64::MAX
-            && self.lifetime_ms <= Some(PERMANENT_LIFETIME_MS)
-            && [&self.held_ranges, &self.archived_ranges, &self.accepted_losses]
+        self.durable_height < u64::MAX
+            && [&self.held_ranges, &self.unarchived_ranges, &self.accepted_losses]
                 .into_iter()
-                .chain([&self.unreadable_ranges, &self.awaited_ranges])
+                .chain([&self.unreadable_ranges, &self.awaited_ranges, &self.archived_ranges])
                 .all(is_list_well_formed)
-    }
-
-    /// Returns the heights up to `durable_height` that the node should hold, and does not.
-    pub fn list_lacked_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let excluded =
-            self.held_ranges.iter().chain(&self.archived_ranges).chain(&self.accepted_losses).cloned();
-        subtract_ranges([self.expired_height + 1..=self.durable_height], excluded)
     }
 }
 
@@ -113,19 +88,6 @@ pub fn count_heights(ranges: &[RangeInclusive<u64>]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn lacked_ranges_exclude_held_expired_and_accepted_heights() {
-        let holdings = Holdings {
-            durable_height: 100,
-            held_ranges: vec![30..=39, 90..=100],
-            accepted_losses: vec![50..=59],
-            expired_height: 10,
-            ..Holdings::default()
-        };
-        assert_eq!(holdings.list_lacked_ranges(), [11..=29, 40..=49, 60..=89]);
-        assert_eq!(Holdings::default().list_lacked_ranges(), []);
-    }
 
     #[test]
     fn overlapping_unordered_and_unbounded_ranges_are_malformed() {

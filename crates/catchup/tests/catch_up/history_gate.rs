@@ -3,17 +3,22 @@
 use std::collections::BTreeMap;
 
 use attestlog_catchup::{
-    HoldingStatement, RangeAtRisk, Shortage, SyncReply, SyncRequest, list_ranges_at_risk,
+    Assessor, HoldingStatement, RangeAtRisk, Shortage, SyncReply, SyncRequest, list_ranges_at_risk,
 };
-use attestlog_types::holdings::{Holdings, PERMANENT_LIFETIME_MS};
-use attestlog_types::testing::{TestCluster, derive_test_key};
-use attestlog_types::{GenesisNode, NodeIndex, Role};
+use attestlog_storage::ArchivedHeights;
+use attestlog_types::NodeIndex;
+use attestlog_types::holdings::Holdings;
+use attestlog_types::testing::TestCluster;
 
 use crate::backfill::create_cluster_with_gap;
 use crate::cluster::{Cluster, SECOND_US};
 
 /// Returns whether the gate opens while no peer serves a block, and each states what `change` leaves.
 fn does_gate_open(change: impl Fn(NodeIndex, &mut Holdings) + 'static) -> bool {
+    run_check(&mut create_cluster_with_statements(change))
+}
+
+fn create_cluster_with_statements(change: impl Fn(NodeIndex, &mut Holdings) + 'static) -> Cluster {
     let mut cluster = create_cluster_with_gap(100);
     let (genesis, keys) = (cluster.keys.genesis.clone(), cluster.keys.node_keys.clone());
     cluster.filter = Box::new(move |peer, request, reply| match (request, reply) {
@@ -29,7 +34,7 @@ fn does_gate_open(change: impl Fn(NodeIndex, &mut Holdings) + 'static) -> bool {
         }
         _ => Some(SyncReply::Unavailable),
     });
-    run_check(&mut cluster)
+    cluster
 }
 
 fn run_check(cluster: &mut Cluster) -> bool {
@@ -56,19 +61,81 @@ fn gate_needs_more_than_half_of_the_stake_for_every_lacked_height() {
     assert!(does_gate_open(|_, holdings| holdings.held_ranges = vec![6..=holdings.durable_height]));
 }
 
+/// Returns whether the gate opens, and the shortages, if every peer has pruned the heights below 50.
+fn check_with_archives(archived: ArchivedHeights) -> (bool, Vec<Shortage>) {
+    let mut cluster = create_cluster_with_statements(|_, holdings| remove_old_blocks(holdings));
+    cluster.nodes[0].store.reader.set_archived_heights(archived);
+    let is_open = run_check(&mut cluster);
+    (is_open, cluster.catch_up.get_ranges_at_risk().unwrap().iter().map(|range| range.shortage).collect())
+}
+
+fn list_in_archives(last_height: u64) -> ArchivedHeights {
+    let stored = vec![1..=last_height];
+    ArchivedHeights { has_archives: true, is_complete: true, stored, ..ArchivedHeights::default() }
+}
+
 #[test]
-fn pruning_opens_the_gate_only_if_a_majority_prunes() {
-    let prune_from = |first_pruning_peer| {
-        move |peer, holdings: &mut Holdings| {
-            if peer >= first_pruning_peer {
-                remove_old_blocks(holdings);
-                (holdings.has_retention, holdings.expired_height) = (true, 60);
-            }
-        }
-    };
-    assert!(does_gate_open(prune_from(1)));
-    assert!(!does_gate_open(prune_from(2)));
-    assert!(!does_gate_open(prune_from(3)));
+fn pruned_heights_must_be_in_the_own_archives() {
+    assert_eq!(check_with_archives(list_in_archives(49)), (true, vec![]));
+    assert_eq!(check_with_archives(list_in_archives(48)), (false, vec![Shortage::NoCopy]));
+    assert_eq!(check_with_archives(ArchivedHeights::default()), (false, vec![Shortage::NoCopy]));
+    assert!(!does_gate_open(|_, holdings| {
+        remove_old_blocks(holdings);
+        holdings.archived_ranges = vec![1..=49];
+    }));
+}
+
+#[test]
+fn unreachable_archive_delays_history_safe_but_not_the_gate() {
+    for stored in [vec![], vec![1..=49]] {
+        let archived = ArchivedHeights { has_archives: true, stored, ..ArchivedHeights::default() };
+        assert_eq!(check_with_archives(archived), (true, vec![Shortage::UnconfirmedArchive]));
+    }
+    let read_back =
+        ArchivedHeights { has_archives: true, prunable: vec![1..=49], ..ArchivedHeights::default() };
+    assert_eq!(check_with_archives(read_back), (true, vec![]));
+}
+
+#[test]
+fn listing_does_not_count_against_the_objection_of_a_third_of_the_stake() {
+    let unreachable = ArchivedHeights { has_archives: true, ..ArchivedHeights::default() };
+    let read_back = ArchivedHeights { prunable: vec![1..=49], ..list_in_archives(49) };
+    for (archived, objector_count, is_open) in [
+        (list_in_archives(49), 1, true),
+        (list_in_archives(49), 2, false),
+        (unreachable, 2, false),
+        (read_back, 2, true),
+    ] {
+        let mut cluster =
+            create_cluster_with_statements(move |peer, holdings| match peer <= objector_count {
+                true => holdings.unarchived_ranges = vec![20..=29],
+                false => remove_old_blocks(holdings),
+            });
+        cluster.nodes[0].store.reader.set_archived_heights(archived.clone());
+        assert_eq!(run_check(&mut cluster), is_open, "{objector_count} objectors, {archived:?}");
+    }
+}
+
+#[test]
+fn listing_counts_only_with_the_statements_of_a_quorum() {
+    for (peer_count, is_open) in [(1, false), (2, true)] {
+        let mut cluster = create_cluster_with_statements(|_, holdings| remove_old_blocks(holdings));
+        let mut filter = cluster.filter;
+        cluster.filter =
+            Box::new(move |peer, request, reply| filter(peer, request, reply).filter(|_| peer <= peer_count));
+        cluster.nodes[0].store.reader.set_archived_heights(list_in_archives(200));
+        assert_eq!(run_check(&mut cluster), is_open, "{peer_count} peers");
+    }
+}
+
+#[test]
+fn archived_heights_that_no_peer_holds_are_not_missing() {
+    let mut cluster = create_cluster_with_statements(|_, holdings| remove_old_blocks(holdings));
+    let reader = cluster.nodes[0].store.reader.clone();
+    let missing_count = reader.count_missing_blocks();
+    reader.set_archived_heights(list_in_archives(200));
+    assert!(run_check(&mut cluster));
+    assert_eq!(reader.count_missing_blocks(), missing_count - 44);
 }
 
 #[test]
@@ -119,115 +186,90 @@ fn gate_opens_without_statements_once_the_log_is_backfilled() {
     assert!(run_check(&mut cluster) && cluster.is_log_complete());
 }
 
-#[test]
-fn ranges_at_risk_depend_on_stake_until_they_are_pruned_and_then_on_copies() {
-    let genesis = TestCluster::with_changes(&[3, 1, 1, 1], 1, 1, |genesis| {
-        for name in ["observer-0", "observer-1"] {
-            let public_key = derive_test_key(name).get_public_key();
-            genesis.nodes.push(GenesisNode { name: name.into(), role: Role::Observer, stake: 0, public_key });
-        }
-    })
-    .genesis;
-    let hold_from = |first_height, expired_height| Holdings {
-        durable_height: 100,
-        held_ranges: vec![first_height..=100],
-        expired_height,
-        ..Holdings::default()
-    };
-    let assess = |holdings: &BTreeMap<_, _>| {
-        list_ranges_at_risk(genesis.get_first_committee(), holdings.clone(), None, 100, u64::MAX)
-    };
+fn hold_from(first_height: u64) -> Holdings {
+    Holdings { durable_height: 100, held_ranges: vec![first_height..=100], ..Holdings::default() }
+}
 
-    let mut holdings = BTreeMap::from([(0, hold_from(11, 0)), (1, hold_from(21, 0)), (5, hold_from(6, 0))]);
+fn backfill_from(first_height: u64) -> Holdings {
+    Holdings { awaited_ranges: vec![1..=first_height - 1], ..hold_from(first_height) }
+}
+
+/// Nodes 0 to 3 are verifiers with the stakes 3, 1, 1 and 1, and nodes 4 and 5 have none.
+fn assess(holdings: &[(NodeIndex, Holdings)], assessor: &Assessor) -> Vec<RangeAtRisk> {
+    let committee = TestCluster::new(&[3, 1, 1, 1], 2, 1).committee;
+    list_ranges_at_risk(&committee, holdings.iter().cloned().collect(), assessor, 100, u64::MAX)
+}
+
+fn list_shortages(holdings: &[(NodeIndex, Holdings)], assessor: &Assessor) -> Vec<Shortage> {
+    assess(holdings, assessor).into_iter().map(|range| range.shortage).collect()
+}
+
+fn create_assessor(node: NodeIndex) -> Assessor {
+    Assessor { node: Some(node), ..Assessor::default() }
+}
+
+#[test]
+fn tool_counts_the_stake_and_the_archives_of_all_nodes() {
+    let assess =
+        |holdings: &[_]| assess(holdings, &Assessor::from_tool(&BTreeMap::from_iter(holdings.to_vec())));
+    let mut holdings = [(0, backfill_from(11)), (1, backfill_from(21)), (5, backfill_from(6))];
     let minority = |holding_stake| Shortage::Minority { holding_stake, total_stake: 6 };
     let expected = [(1..=5, Shortage::NoCopy), (6..=10, minority(0)), (11..=20, minority(3))];
     assert_eq!(assess(&holdings), expected.map(|(heights, shortage)| RangeAtRisk { heights, shortage }));
-
-    holdings.extend([(0, hold_from(21, 20)), (1, hold_from(21, 20)), (5, hold_from(1, 0))]);
-    assert_eq!(assess(&holdings), [RangeAtRisk { heights: 1..=20, shortage: Shortage::SingleCopy }]);
-    let archive = Holdings { archived_ranges: vec![1..=20], ..hold_from(21, 20) };
-    for second_copy in [hold_from(1, 0), archive] {
-        holdings.insert(6, second_copy);
-        assert_eq!(assess(&holdings), []);
-    }
-    // No node is meant to keep them.
-    holdings.extend([(5, hold_from(21, 20)), (6, hold_from(21, 20))]);
+    holdings[2].1.archived_ranges = vec![1..=20];
     assert_eq!(assess(&holdings), []);
-}
-
-/// Nodes 0 to 4 are verifiers with the stakes 3, 3, 2, 1 and 1, and nodes from 6 on are observers. Each has a
-/// lifetime, a first held height and an expired height.
-fn list_shortages(own_node: NodeIndex, nodes: &[(u64, u64, u64)]) -> Vec<Shortage> {
-    let cluster = TestCluster::with_changes(&[3, 3, 2, 1, 1], 1, 1, |genesis| {
-        for name in (6..nodes.len()).map(|node| format!("observer-{node}")) {
-            let public_key = derive_test_key(&name).get_public_key();
-            genesis.nodes.push(GenesisNode { name, role: Role::Observer, stake: 0, public_key });
-        }
-    });
-    let holdings = nodes.iter().map(|&(lifetime_ms, first_height, expired_height)| Holdings {
-        durable_height: 100,
-        held_ranges: vec![first_height..=100],
-        has_retention: lifetime_ms < PERMANENT_LIFETIME_MS,
-        expired_height,
-        lifetime_ms: Some(lifetime_ms),
-        ..Holdings::default()
-    });
-    let committee = cluster.genesis.get_first_committee();
-    let ranges = list_ranges_at_risk(committee, (0..).zip(holdings).collect(), Some(own_node), 100, u64::MAX);
-    ranges.into_iter().map(|range| range.shortage).collect()
+    holdings[2].1.has_unlisted_archive = true;
+    assert_eq!(assess(&holdings)[0], RangeAtRisk { heights: 1..=5, shortage: Shortage::UnconfirmedArchive });
 }
 
 #[test]
-fn copy_replaces_only_one_that_lasts_no_longer() {
-    for short in [(90, 1, 0), (90, 41, 60)] {
-        assert_eq!(list_shortages(4, &[short, short, short, short, (90, 95, 0), short]), []);
-        for lifetime_ms in [700, PERMANENT_LIFETIME_MS] {
-            let (keeper, wiped) = ((lifetime_ms, 1, 0), (lifetime_ms, 95, 0));
-            assert_eq!(list_shortages(4, &[short, short, short, keeper, keeper, short]), []);
-            assert_eq!(list_shortages(4, &[short, short, short, keeper, wiped, short]), [Shortage::OwnCopy]);
-            assert_eq!(
-                list_shortages(3, &[short, short, short, keeper, wiped, short]),
-                [Shortage::SingleCopy]
-            );
-            let assess = |node, observers: &[_]| list_shortages(node, &[&[short; 6], observers].concat());
-            assert_eq!(assess(0, &[short]), []);
-            assert_eq!(assess(0, &[keeper, wiped]), [Shortage::SingleCopy]);
-            assert_eq!(assess(7, &[keeper, wiped]), [Shortage::OwnCopy]);
-            assert_eq!(assess(8, &[keeper, keeper, wiped]), []);
-        }
+fn holder_reports_a_minority_only_while_a_majority_expects_the_heights() {
+    let assess = |verifier: Holdings| {
+        list_shortages(&[(0, verifier), (1, hold_from(1)), (4, hold_from(1))], &create_assessor(4))
+    };
+    assert_eq!(assess(backfill_from(41)), [Shortage::Minority { holding_stake: 1, total_stake: 6 }]);
+    assert_eq!(assess(hold_from(41)), []);
+}
+
+#[test]
+fn node_that_discards_nothing_backfills_what_the_verifiers_discard_while_a_copy_exists() {
+    let discarding = Holdings { accepted_losses: vec![1..=60], ..hold_from(41) };
+    let mut holdings = vec![(0, discarding.clone()), (1, discarding), (4, backfill_from(95))];
+    assert_eq!(
+        assess(&holdings, &create_assessor(4)),
+        [RangeAtRisk { heights: 41..=60, shortage: Shortage::OwnCopy }]
+    );
+    assert_eq!(assess(&holdings, &Assessor { is_discarding: true, ..create_assessor(4) }), []);
+    holdings[2].1 = hold_from(41);
+    assert_eq!(assess(&holdings, &create_assessor(4)), []);
+    holdings[2].1.unreadable_ranges = vec![1..=40];
+    assert_eq!(list_shortages(&holdings, &create_assessor(4)), [Shortage::NoCopy]);
+    holdings.push((5, hold_from(1)));
+    assert_eq!(
+        assess(&holdings, &create_assessor(4)),
+        [RangeAtRisk { heights: 1..=40, shortage: Shortage::OwnCopy }]
+    );
+}
+
+#[test]
+fn liar_and_discarding_minority_do_not_make_a_wiped_node_safe() {
+    let discarding = Holdings { accepted_losses: vec![1..=60], ..hold_from(41) };
+    for liar in
+        [discarding.clone(), hold_from(1), Holdings { archived_ranges: vec![1..=100], ..hold_from(41) }]
+    {
+        let holdings = [(0, backfill_from(41)), (1, liar), (2, discarding.clone()), (3, hold_from(1))];
+        assert_ne!(assess(&holdings, &create_assessor(0)), [], "{holdings:?}");
     }
 }
 
+/// Otherwise wipes could leave less than a third of the stake to object.
 #[test]
-fn expired_blocks_that_await_archiving_are_at_risk_once_the_majority_has_pruned_them() {
-    let archiving = (PERMANENT_LIFETIME_MS, 1, 60);
-    let assess = |observers: &[_]| list_shortages(0, &[&[(90, 41, 60); 6], observers].concat());
-    assert_eq!(assess(&[archiving]), [Shortage::SingleCopy]);
-    assert_eq!(assess(&[archiving, archiving]), []);
-}
-
-#[test]
-fn liar_and_pruning_minority_do_not_make_a_wiped_keeper_safe() {
-    let (pruning, keeper) = ((90, 41, 60), (PERMANENT_LIFETIME_MS, 1, 0));
-    for liar in [pruning, keeper, (PERMANENT_LIFETIME_MS, 1, 60), (90, 1, 60)] {
-        let nodes = [liar, pruning, pruning, keeper, (PERMANENT_LIFETIME_MS, 95, 0), pruning];
-        assert_ne!(list_shortages(4, &nodes), [], "{liar:?}");
-    }
-}
-
-/// Has pruned up to height 40 under a shorter retention, so none of its blocks has expired.
-const RAISED_RETENTION: (u64, u64, u64) = (700, 41, 40);
-
-#[test]
-fn raised_retention_of_the_verifiers_does_not_make_a_wiped_observer_safe() {
-    let observers = [(700, 1, 0), (700, 95, 0)];
-    assert_eq!(list_shortages(7, &[&[RAISED_RETENTION; 6][..], &observers].concat()), [Shortage::OwnCopy]);
-}
-
-/// Open: the observer keeps blocks no longer than the verifiers now do, so it counts as no keeper.
-#[test]
-#[should_panic(expected = "the only copy is not reported")]
-fn only_copy_of_blocks_that_a_shorter_retention_pruned_is_at_risk() {
-    let shortages = list_shortages(6, &[&[RAISED_RETENTION; 6][..], &[(700, 1, 0)]].concat());
-    assert_eq!(shortages, [Shortage::SingleCopy], "the only copy is not reported");
+fn disputed_object_is_at_risk_even_while_a_majority_holds_its_blocks() {
+    let objecting = Holdings { unarchived_ranges: vec![20..=29, 90..=100], ..hold_from(1) };
+    let holdings = [(0, objecting.clone()), (1, objecting), (2, backfill_from(41))];
+    let assessor = Assessor { archived: list_in_archives(95), ..create_assessor(2) };
+    assert_eq!(
+        assess(&holdings, &assessor),
+        [RangeAtRisk { heights: 20..=29, shortage: Shortage::UnverifiedObject }]
+    );
 }

@@ -55,14 +55,14 @@ fn falsify_reply(context: &mut Context, mut reply: SyncReply) -> Option<SyncRepl
     Some(reply)
 }
 
-/// Claims to hold nothing, or to hold, prune, archive or give up every height.
+/// Claims to hold nothing, or to hold, dispute or give up every height.
 fn falsify_holdings(context: &mut Context, mut holdings: Holdings) -> Holdings {
     const MAX_HEIGHT: u64 = u64::MAX - 1;
     let all_heights = vec![0..=MAX_HEIGHT];
     match context.world.rng.random_range(0..6) {
         0 => return Holdings::default(),
-        1 => (holdings.has_retention, holdings.expired_height) = (true, MAX_HEIGHT),
-        2 => (holdings.archived_ranges, holdings.accepted_losses) = (all_heights.clone(), all_heights),
+        1 => holdings.unarchived_ranges = all_heights,
+        2 => holdings.accepted_losses = all_heights,
         _ => (holdings.held_ranges, holdings.durable_height) = (all_heights, MAX_HEIGHT),
     }
     holdings

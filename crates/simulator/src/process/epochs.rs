@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use attestlog_catchup::HoldingsSurvey;
 use attestlog_driver::{DriverEvent, select_epoch_proofs};
 use attestlog_storage::LogReader;
 use attestlog_types::Membership;
@@ -29,8 +28,8 @@ pub(super) fn load_membership(machine: &Machine, world: &World, reader: &LogRead
 }
 
 impl NodeRuntime {
-    pub(crate) fn get_holdings_survey(&self) -> Option<Arc<HoldingsSurvey>> {
-        self.workers.catch_up.get_holdings_survey()
+    pub(crate) fn is_own_gap_safe(&self) -> bool {
+        self.workers.catch_up.is_own_gap_safe()
     }
 
     /// Asks random processes for proofs if no block has become final since the last poll.

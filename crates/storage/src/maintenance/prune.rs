@@ -14,7 +14,7 @@ const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Removes one segment, and returns the delay until the next step.
 pub(super) fn prune_segment(context: &mut Context) -> Result<Duration> {
-    let discarded_height = context.log.state.write().policy.discarded_height.take();
+    let discarded_height = context.log.state.read().find_discarded_height();
     if let Some(pruned_height) = discarded_height.filter(|height| *height > context.manifest.pruned_height) {
         context.write_manifest(Manifest { pruned_height, ..context.manifest.clone() })?;
         context.log.state.write().pruned_height = pruned_height;

@@ -304,7 +304,10 @@ fn whole_backup_needs_the_id_window_of_its_snapshot() {
     store.writer.sync().unwrap();
     import_blocks(&store, 198..=200).unwrap();
     write_snapshot(&store, 200).unwrap();
-    store.reader.record_discarded_height(197);
+    store.reader.set_gap_assessment(attestlog_storage::GapAssessment {
+        settled_ranges: vec![1..=197],
+        ..Default::default()
+    });
     run_maintenance(&store, 1).unwrap();
     assert_incomplete(copy_with(&disk, DATA_DIRECTORY, "/backup", Completeness::Whole), "id window");
     assert_eq!(store.reader.find_loadable_height().unwrap(), 0);

@@ -237,7 +237,12 @@ fn log_start_stays_unstated_during_the_repair_of_the_oldest_segment() {
     let store = disk.open_store().unwrap();
     store.reader.verify_checksums().unwrap_err();
     // No node states that it holds the damaged blocks, but a later read of the quarantined file may succeed.
-    store.reader.set_unobtainable_ranges(store.reader.list_damaged_ranges());
+    let ranges = store.reader.list_damaged_ranges();
+    store.reader.set_gap_assessment(attestlog_storage::GapAssessment {
+        unobtainable_ranges: ranges.clone(),
+        settled_ranges: ranges,
+        disputed_ranges: Vec::new(),
+    });
     assert_eq!(store.reader.read_holdings().log_start, None);
     // Like every import, this first repairs the damaged segments.
     import_blocks(&store, 100..=100).unwrap();
