@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 
 import pytest
 from local_cluster import LocalCluster
+from retention_settings import format_archives, format_retention, list_block_objects
 
 from harness.cluster import wait_until
 
@@ -161,15 +162,12 @@ def test_flipped_bit_in_an_old_segment_is_repaired(cluster):
 def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(cluster):
     archive = cluster.working_directory / "archive"
     for name in cluster.node_names:
-        archive_setting = f'archive_directory = "{archive}"' if name == "verifier-0" else ""
-        cluster.stop_node(
-            name, settings=f'retention = "1s"\n{archive_setting}\n[tuning]\nsnapshot_interval_entries = 2000'
-        )
+        settings = format_retention("1s", [archive] if name == "verifier-0" else [], is_writer=True)
+        cluster.stop_node(name, settings=f"{settings}[tuning]\nsnapshot_interval_entries = 2000")
         cluster.start_node(name)
         cluster.wait_until_ready(name)
     for name in cluster.node_names:
         cluster.wait_for_status(name, lambda status: status["history_start_height"] > 1, "has pruned")
-    detached_segments = (archive / "segments").rename(archive / "detached")
     cluster.stop_node(NODE, wipe=True, settings="")
     cluster.start_node(NODE)
     cluster.wait_until_voting(NODE)
@@ -178,8 +176,9 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
     assert "invalid catch-up reply" not in cluster.read_output(NODE)
     backup = cluster.working_directory / "backup"
     assert "lacks heights 1 to" in cluster.run_failing_command("backup", NODE, "--output", backup)
-    detached_segments.rename(archive / "segments")
-    cluster.wait_for_status(NODE, lambda status: status["history_start_height"] == 1, "backfills from the archive")
+    cluster.stop_node(NODE, settings=format_archives([archive]))
+    cluster.start_node(NODE)
+    wait_until(lambda: cluster.send_request("/v1/blocks/1", server=NODE)[0] == 200, f"{NODE} reads the archive")
 
     cluster.stop_node("verifier-0", wipe=True)
     audit = cluster.run_json("audit", "--archive", archive, "--replay")
@@ -187,7 +186,7 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
 
     cluster.start_node("verifier-0")
     height = cluster.wait_until_ready("verifier-0")["height"]
-    wait_until(lambda: int(cluster.list_segments(archive)[-1].name.split("-")[1]) > height, "verifier-0 archives again")
+    wait_until(lambda: list_block_objects(archive, height + 1), "verifier-0 archives again")
 
     snapshot_directory = cluster.get_data_directory("verifier-0") / "snapshots"
     snapshot_directory.rename(cluster.working_directory / "snapshots")

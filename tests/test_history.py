@@ -4,6 +4,8 @@ import json
 import re
 import shutil
 
+from retention_settings import format_retention
+
 from harness.cluster import wait_until
 
 OBSERVER = "--node=observer-0"
@@ -96,7 +98,7 @@ def test_history_refuses_a_gap_until_it_is_backfilled(start_local_cluster):
 
 def test_history_names_the_time_from_which_retention_has_kept_it(start_local_cluster):
     cluster = start_local_cluster("--accounts=200", "--id-window-after=2s", "--id-window-before=1s")
-    restart_observer(cluster, 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 100\n')
+    restart_observer(cluster, format_retention("1s") + "[tuning]\nsnapshot_interval_entries = 100\n")
     load = cluster.start_command("bench", "--rate=200", "--duration=120s")
     pattern = re.compile(r"retention has removed .* history after \d{4}-")
     wait_until(lambda: pattern.search(cluster.try_command("history", 1, OBSERVER).stderr), "pruning begins")
@@ -113,7 +115,7 @@ def test_observer_answers_for_a_period_that_the_verifiers_have_pruned(start_loca
     verifiers = [f"verifier-{index}" for index in range(4)]
     cluster.run_command("cluster", "down")
     for name in verifiers:
-        settings = 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 100\n'
+        settings = format_retention("1s") + "[tuning]\nsnapshot_interval_entries = 100\n"
         cluster.get_node_path(name, "node.toml").write_text(settings)
     cluster.run_command("cluster", "up")
     load = cluster.start_command("bench", "--rate=200", "--duration=120s")

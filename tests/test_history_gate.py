@@ -4,13 +4,14 @@ import shutil
 
 import pytest
 from local_cluster import make_transfer, start_cluster
+from retention_settings import format_retention
 
 from harness.cluster import wait_until
 
 SEQUENCER = "sequencer-0"
 OPTIONS = ["--sequencers=1", "--verifiers=4", "--observers=0", "--accounts=100"]
 SHORT_ID_WINDOW = ["--id-window-after=2s", "--id-window-before=1s"]
-PRUNING_SETTINGS = 'retention = "1s"\ntuning.snapshot_interval_entries = 500\n'
+PRUNING_SETTINGS = format_retention("1s") + "tuning.snapshot_interval_entries = 500\n"
 
 
 def commit_new_transfer(cluster, debit=1, credit=2):

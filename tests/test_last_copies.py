@@ -2,11 +2,12 @@
 
 import pytest
 from local_cluster import make_transfer, start_cluster
+from retention_settings import format_retention
 from test_history_gate import PRUNING_SETTINGS, SHORT_ID_WINDOW, commit_new_transfer
 
 from harness.cluster import wait_until
 
-KEEPER = "verifier-5"
+FULL_NODE = "verifier-5"
 OPTIONS = ["--sequencers=1", "--verifiers=6", "--observers=0", "--accounts=100", *SHORT_ID_WINDOW]
 
 
@@ -24,23 +25,20 @@ def wait_until_pruned(cluster, names):
 def cluster(tmp_path):
     with start_cluster(tmp_path, *OPTIONS) as cluster:
         cluster.run_command("cluster", "down")
-        for path in [cluster.get_node_path(name, "node.toml") for name in cluster.node_names if name != KEEPER]:
+        for path in [cluster.get_node_path(name, "node.toml") for name in cluster.node_names if name != FULL_NODE]:
             path.write_text(PRUNING_SETTINGS + path.read_text())
         cluster.run_command("cluster", "up")
         yield cluster
 
 
-def test_dead_verifier_leaves_unless_it_was_the_keeper_before_every_node_restarted(cluster):
-    others = [name for name in cluster.node_names if name not in (KEEPER, "verifier-4")]
-    wait_until_pruned(cluster, others)
-    cluster.kill_nodes("verifier-4")
-    cluster.run_command("cluster", "remove", "verifier-4")
-
-    cluster.kill_nodes(KEEPER, *others)
+def test_dead_verifier_leaves_a_pruning_cluster_after_every_node_restarted(cluster):
+    others = [name for name in cluster.node_names if name != "verifier-4"]
+    wait_until_pruned(cluster, [name for name in others if name != FULL_NODE])
+    cluster.kill_nodes(*cluster.node_names)
     for name in others:
         cluster.run_command("cluster", "start", name)
-    wait_until(lambda: all(cluster.get_status(name).get("history_safe") for name in others), "the others are back")
-    assert f"not safe without {KEEPER}" in cluster.run_failing_command("cluster", "remove", KEEPER, "--timeout=10s")
+    cluster.run_command("cluster", "remove", "verifier-4")
+    wait_until(lambda: all(cluster.get_status(name).get("history_safe") for name in others), "the others are safe")
 
 
 def test_deleted_snapshots_are_replaced_before_the_interval_has_passed(cluster):
@@ -48,7 +46,7 @@ def test_deleted_snapshots_are_replaced_before_the_interval_has_passed(cluster):
     wait_until_pruned(cluster, [name])
     cluster.run_command("cluster", "stop", name)
     path = cluster.get_node_path(name, "node.toml")
-    path.write_text(path.read_text().replace(PRUNING_SETTINGS, 'retention = "1s"\n'))
+    path.write_text(path.read_text().replace(PRUNING_SETTINGS, format_retention("1s")))
     cluster.run_command("cluster", "start", name)
     wait_until(lambda: cluster.get_status(name).get("voting"), f"{name} votes")
     directory = cluster.get_data_directory(name) / "snapshots"

@@ -1,10 +1,10 @@
 """An epoch replaces the only nodes that hold the blocks which all others have pruned."""
 
-import re
 import shutil
 
 from local_cluster import make_transfer, start_cluster
-from test_history_gate import PRUNING_SETTINGS, SHORT_ID_WINDOW, commit_new_transfer
+from retention_settings import format_archives, format_retention
+from test_history_gate import SHORT_ID_WINDOW, commit_new_transfer
 
 from harness.cluster import GATEWAY, wait_until
 
@@ -12,11 +12,16 @@ OPTIONS = ["--sequencers=1", "--verifiers=4", "--observers=2", "--accounts=100",
 OLD_NAMES, NEW_NAMES = ["observer-0", "observer-1"], ["observer-2", "observer-3"]
 
 
-def prune_all_but_the_observers(cluster, last_height):
+def prune_all_but_the_observers(cluster, last_height, archives=()):
+    """The observers write `archives`."""
     names = [name for name in cluster.node_names if name not in OLD_NAMES]
     cluster.run_command("cluster", "down")
-    for path in [cluster.get_node_path(name, "node.toml") for name in names]:
-        path.write_text(PRUNING_SETTINGS + path.read_text())
+    for name in cluster.node_names:
+        settings = format_retention("1s", archives) + "tuning.snapshot_interval_entries = 500\n"
+        if name in OLD_NAMES:
+            settings = format_archives(archives, is_writer=True) + 'archive_snapshot_interval = "2s"\n'
+        path = cluster.get_node_path(name, "node.toml")
+        path.write_text(settings + path.read_text())
     cluster.run_command("cluster", "up")
 
     def has_pruned():
@@ -26,7 +31,7 @@ def prune_all_but_the_observers(cluster, last_height):
     wait_until(has_pruned, "the verifiers and the sequencer have pruned")
 
 
-def start_replacements(cluster):
+def start_replacements(cluster, archives=()):
     """Also writes the proposal that replaces the observers, and its approval."""
     changes = [f"--remove={','.join(OLD_NAMES)}"]
     for index, name in enumerate(NEW_NAMES):
@@ -37,18 +42,16 @@ def start_replacements(cluster):
     cluster.run_command("epoch", "propose", *changes, "--output=proposal.json")
     cluster.run_command("epoch", "approve", "proposal.json", "--output=approval.json")
     for name in NEW_NAMES:
-        cluster.get_node_path(name, "node.toml").write_text(f'data_directory = "{cluster.working_directory / name}"\n')
+        settings = f'data_directory = "{cluster.working_directory / name}"\n' + format_archives(archives)
+        cluster.get_node_path(name, "node.toml").write_text(settings)
         cluster.run_command("init-node", "--name", name)
         cluster.start_command("node", "--name", name)
 
 
-def test_change_waits_until_the_history_is_safe_without_the_leaving_observers(tmp_path):
+def test_new_observers_sign_only_once_they_hold_what_the_verifiers_discard(tmp_path):
     with start_cluster(tmp_path, *OPTIONS) as cluster:
         payment, result = commit_new_transfer(cluster)
         prune_all_but_the_observers(cluster, result["height"])
-
-        assert "are not safe without" in cluster.run_failing_command("cluster", "remove", *OLD_NAMES, "--timeout=8s")
-        cluster.run_command("epoch", "cancel")
 
         start_replacements(cluster)
         old_directories = [cluster.get_data_directory(name) for name in OLD_NAMES]
@@ -63,27 +66,14 @@ def test_change_waits_until_the_history_is_safe_without_the_leaving_observers(tm
             assert cluster.run_json("audit", "--node", name, "--replay")["valid"]
 
 
-def test_observers_that_are_gone_leave_after_the_command_that_the_refusal_names(tmp_path):
+def test_observers_that_are_gone_leave_and_their_archive_answers(tmp_path):
     with start_cluster(tmp_path, *OPTIONS) as cluster:
-        _, result = commit_new_transfer(cluster)
-        prune_all_but_the_observers(cluster, result["height"])
+        (payment, result), archives = commit_new_transfer(cluster), [tmp_path / "archive"]
+        prune_all_but_the_observers(cluster, result["height"], archives)
         cluster.kill_nodes(*OLD_NAMES)
-        start_replacements(cluster)
+        start_replacements(cluster, archives)
         cluster.run_command("epoch", "submit", "proposal.json", "approval.json", "--no-wait")
-
-        def find_command():
-            """The heights are stable once the new observers hold all that the other nodes still have."""
-            statuses = [cluster.get_status(name) for name in NEW_NAMES]
-            if all(
-                status.get("ready") and status["history_start_height"] <= read_first_held_height()
-                for status in statuses
-            ):
-                causes = cluster.run_json("epoch", "status")["scheduled"]["unready"]
-                return re.search("`attestlog (accept-loss --force.*?)`", causes["verifier-0"])
-            return None
-
-        def read_first_held_height():
-            return min(cluster.fetch_status(name)["history_start_height"] for name in cluster.list_names("verifier"))
-
-        cluster.run_command(*wait_until(find_command, "the new observers have backfilled")[1].split())
         wait_until(lambda: cluster.fetch_status(GATEWAY)["epoch"] == 1, "the gateway has completed the change")
+        path = f"/v1/transfers/{payment['id']}"
+        for name in [*NEW_NAMES, GATEWAY]:
+            wait_until(lambda name=name: cluster.send_request(path, server=name)[1].get("status") == "committed", name)

@@ -7,11 +7,12 @@ from uuid import UUID
 import pytest
 from attestlog import Client, Genesis, Operation, ProofVerifier
 from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
+from retention_settings import format_retention
 
 from harness.cluster import GATEWAY, wait_until
 from harness.workload import generate_id
 
-RETENTION_SETTINGS = 'retention = "1s"\ntuning.snapshot_interval_entries = 100\n'
+RETENTION_SETTINGS = format_retention("1s") + "tuning.snapshot_interval_entries = 100\n"
 
 
 @pytest.fixture(scope="module")

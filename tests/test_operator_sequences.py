@@ -24,6 +24,7 @@ from subprocess import DEVNULL
 
 import pytest
 from local_cluster import make_transfer, start_cluster
+from retention_settings import format_archives, format_retention
 
 from harness.cluster import GATEWAY, HarnessError, wait_until
 
@@ -89,7 +90,7 @@ class Log:
 
 @dataclass
 class Backup:
-    """`directory` holds the backup as `log`, the cluster directory's files as `cluster`, and the source's archive."""
+    """`directory` holds the backup as `log`, the cluster directory's files as `cluster`, and a copy of `archive`."""
 
     directory: Path
     source: str
@@ -116,6 +117,8 @@ class OperatorSequence:
         self.cluster, self.generator = cluster, generator
         self.logs, self.backups, self.old_disks = [Log()], [], []
         self.path_indexes = count()
+        # Every node reads it, and those with a retention write it.
+        self.archive = cluster.working_directory / "archive"
         self.load_lock = threading.Lock()
         # The low value makes a lagging node sync the state instead of replaying.
         self.max_replay_entries = generator.choice([5_000, 2_000_000])
@@ -169,9 +172,6 @@ class OperatorSequence:
     def get_data_directory(self, name):
         return self.cluster.directory / "data" / name
 
-    def get_archive_directory(self, name):
-        return self.cluster.working_directory / "archives" / name
-
     def has_retention(self, name):
         return "retention" in self.cluster.get_node_path(name, "node.toml").read_text()
 
@@ -184,9 +184,9 @@ class OperatorSequence:
             "tuning.snapshot_interval_entries": 5_000,
             "tuning.max_replay_entries": self.max_replay_entries,
         }
-        if has_retention:
-            settings |= {"retention": "1s", "archive_directory": str(self.get_archive_directory(name))}
         lines = [f"{key} = {json.dumps(value)}\n" for key, value in settings.items()]
+        archives = [self.archive]
+        lines.append(format_retention("1s", archives, is_writer=True) if has_retention else format_archives(archives))
         self.cluster.get_node_path(name, "node.toml").write_text("".join(lines))
 
     def start_servers(self, *names):

@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
+from retention_settings import format_retention
 from test_tools_import import read_rows
 
 from harness.cluster import wait_until
@@ -216,7 +217,7 @@ def test_rerun_keeps_results_and_pays_nothing_when_the_log_cannot_answer(start_l
 
     for name in cluster.node_names:
         path = cluster.get_node_path(name, "node.toml")
-        path.write_text('retention = "1s"\ntuning.snapshot_interval_entries = 1000\n' + path.read_text())
+        path.write_text(format_retention("1s") + "tuning.snapshot_interval_entries = 1000\n" + path.read_text())
     cluster.run_command("cluster", "up")
 
     def is_pruned():

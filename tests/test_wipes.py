@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import LocalCluster, make_transfer
+from retention_settings import format_retention
 
 from harness.cluster import wait_until
 
@@ -23,7 +24,7 @@ TIMEOUT_SECONDS = 900 if IS_FULL_SCALE else 120
 SHORT_ID_WINDOW = ["--id-window-after=2s", "--id-window-before=1s"]
 # A wiped node downloads a state, and its background backfill does not end within the test.
 SLOW_SETTINGS = "[tuning]\nmax_replay_entries = 2000\nbackfill_bytes_per_second = 1"
-PRUNING_SETTINGS = 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 1000'
+PRUNING_SETTINGS = format_retention("1s") + "[tuning]\nsnapshot_interval_entries = 1000"
 
 
 class WipedCluster(LocalCluster):
@@ -179,13 +180,6 @@ def test_pruned_heights_delay_no_vote_and_survive_wipes_of_both_observers(pruned
     for name in ["observer-0", "observer-1"]:
         cluster.wipe_until([name], "ready")
         assert cluster.has_whole_log(name)
-    cluster.wait_for_field(cluster.node_names, "history_safe")
-
-    cluster.kill_nodes("observer-0")
-    cluster.wait_for_problem("verifier-0", "only one reachable node holds them")
-    status = cluster.fetch_status("verifier-0")
-    assert status["voting"] and not status["history_safe"]
-    cluster.start_together(["observer-0"])
     cluster.wait_for_field(cluster.node_names, "history_safe")
 
 

@@ -12,11 +12,12 @@ import time
 from pathlib import Path
 
 from case_support import BASE_PORT, BINARY, create_hex_id, run_program, send_json_request, wait_until
+from retention_settings import format_retention
 
 # A short id window and frequent snapshots let retention prune within a minute.
 SHORT_WINDOW_OPTIONS = ["--id-window-after=4s", "--id-window-before=1s"]
 FREQUENT_SNAPSHOTS = "[tuning]\nsnapshot_interval_entries = 1000\n"
-PRUNING_SETTINGS = 'retention = "5s"\n' + FREQUENT_SNAPSHOTS
+PRUNING_SETTINGS = format_retention("5s") + FREQUENT_SNAPSHOTS
 
 # While the file FAULT_TRIGGER exists, FAULT_CALL fails with FAULT_ERRNO on paths that contain FAULT_PATH.
 # With an errno of 0, the call blocks until that file is removed.
@@ -43,7 +44,18 @@ ssize_t pread64(int descriptor, void *buffer, size_t length, off64_t offset) {
 ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
     return inject_fault("write", descriptor) ? -1 : syscall(SYS_pwrite64, descriptor, buffer, length, offset);
 }
+ssize_t read(int descriptor, void *buffer, size_t length) {
+    return inject_fault("read", descriptor) ? -1 : syscall(SYS_read, descriptor, buffer, length);
+}
+ssize_t write(int descriptor, const void *buffer, size_t length) {
+    return inject_fault("write", descriptor) ? -1 : syscall(SYS_write, descriptor, buffer, length);
+}
 """
+
+
+def format_archiving_settings(archive, is_writer=False):
+    """Like PRUNING_SETTINGS, for a node that prunes what it has read back from `archive`."""
+    return format_retention("5s", [archive], is_writer) + FREQUENT_SNAPSHOTS
 
 
 def enter_mount_namespace():
@@ -112,10 +124,10 @@ class Cluster:
         values = {"CALL": call, "PATH": path_part, "ERRNO": error_number, "TRIGGER": trigger}
         return {"LD_PRELOAD": str(library)} | {f"FAULT_{key}": str(value) for key, value in values.items()}, trigger
 
-    def wipe_node(self, name):
+    def wipe_node(self, name, environment=None):
         self.stop_process(name)
         shutil.rmtree(self.get_data_directory(name))
-        self.start_process(name)
+        self.start_process(name, environment)
 
     def is_ready_and_safe(self, name):
         status = self.get_status(name)

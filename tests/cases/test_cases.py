@@ -72,7 +72,9 @@ def test_case(path, tmp_path):
         check_requirement(name)
     output_path = tmp_path / "output"
     with reserve_ports() as base_port, output_path.open("w") as output_file:
-        python_path = os.pathsep.join([str(CASE_DIRECTORY), str(REPOSITORY / "clients/python/src")])
+        python_path = os.pathsep.join(
+            map(str, [CASE_DIRECTORY, CASE_DIRECTORY.parent, REPOSITORY / "clients/python/src"])
+        )
         environment = os.environ | {"ATTESTLOG_BASE_PORT": str(base_port), "PYTHONPATH": python_path}
         command = [sys.executable, "-u", path, *(["--control"] if IS_CONTROL else [])]
         process = subprocess.Popen(command, env=environment, stdout=output_file, stderr=output_file, process_group=0)

@@ -128,7 +128,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let thread_pool = create_thread_pool("verify", thread_count)?;
     let executor = Executor::new(shared.replica.clone(), thread_pool.clone());
     let executor = start_executor(&shared, executor, journal.clone())?;
-    watch_accepted_losses(&shared, directory, name)?;
+    watch_accepted_losses(&shared, name, !config.list_archives().is_empty(), store.recovered.disk)?;
     start_maintenance(&shared, store.maintenance.clone())?;
     start_snapshots(&shared, store.snapshots.clone(), config.tuning.snapshot_interval_entries)?;
 

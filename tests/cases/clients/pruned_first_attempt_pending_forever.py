@@ -8,8 +8,9 @@ import time
 
 from case_support import IS_CONTROL, run_case
 from clients_support import create_client, run_command, send_request, start_cluster
+from retention_settings import format_retention
 
-RETENTION_SETTINGS = 'retention = "1s"\ntuning.snapshot_interval_entries = 100\n'
+RETENTION_SETTINGS = format_retention("1s") + "tuning.snapshot_interval_entries = 100\n"
 PRUNING_TIMEOUT_SECONDS = 90
 
 

@@ -10,6 +10,7 @@ import urllib.request
 from pathlib import Path
 
 from case_support import BASE_PORT, BINARY, run_program, wait_until
+from retention_settings import format_retention
 
 SHORT_ID_WINDOW = ["--id-window-after=2s", "--id-window-before=1s"]
 
@@ -101,7 +102,7 @@ def enable_retention(names):
     run_command("cluster", "down", "--grace-period=1s")
     for name in names:
         path = Path("cluster/nodes", name, "node.toml")
-        path.write_text('retention = "1s"\ntuning.snapshot_interval_entries = 500\n' + path.read_text())
+        path.write_text(format_retention("1s") + "tuning.snapshot_interval_entries = 500\n" + path.read_text())
     run_command("cluster", "up")
 
 

@@ -1,6 +1,6 @@
 """A feed must wait for entries that an observer is downloading again, and `--from oldest` must not skip them.
 
-The other nodes have moved the first entries to their archives. The trigger is that the observer's disk is replaced, and
+The other nodes have moved the first entries to an archive. The trigger is that the observer's disk is replaced, and
 the feeds start during its backfill. With --control, they start after it.
 """
 
@@ -20,6 +20,7 @@ from connectors_support import (
     start_command,
     wait_for_pruning,
 )
+from retention_settings import format_archives, format_retention
 
 
 def prepend_settings(name, text):
@@ -33,10 +34,10 @@ def find_faults():
         names = [node["name"] for node in status["nodes"][:-1]]
         run_command("cluster", "down", "--grace-period=1s")
         for name in names:
-            settings = f'retention = "1s"\narchive_directory = "archive/{name}"\n'
+            settings = format_retention("1s", ["archive"], is_writer=name == names[0])
             prepend_settings(name, settings + "tuning.snapshot_interval_entries = 500\n")
         # Stands in for a log of terabytes.
-        prepend_settings("observer-0", "tuning.backfill_bytes_per_second = 200000\n")
+        prepend_settings("observer-0", format_archives(["archive"]) + "tuning.backfill_bytes_per_second = 200000\n")
         run_command("cluster", "up")
         client = attestlog.Client(
             attestlog.Genesis.load_file("cluster/genesis.json"),

@@ -1,6 +1,6 @@
 """A committed id must not get the final status `unknown` while an observer is downloading its block again.
 
-The other nodes have moved the block to their archives. The trigger is that the observer's disk is replaced, and the
+The other nodes have moved the block to an archive. The trigger is that the observer's disk is replaced, and the
 gateway is asked during its backfill. With --control, it is asked after the backfill.
 """
 
@@ -10,6 +10,7 @@ from pathlib import Path
 import attestlog
 from case_support import IS_CONTROL, run_case, wait_until
 from connectors_support import SHORT_ID_WINDOW, run_command, send_request, start_cluster, wait_for_pruning
+from retention_settings import format_archives, format_retention
 
 
 def prepend_settings(name, text):
@@ -23,10 +24,10 @@ def find_faults():
         names = [node["name"] for node in status["nodes"][:-1]]
         run_command("cluster", "down", "--grace-period=1s")
         for name in names:
-            settings = f'retention = "1s"\narchive_directory = "archive/{name}"\n'
+            settings = format_retention("1s", ["archive"], is_writer=name == names[0])
             prepend_settings(name, settings + "tuning.snapshot_interval_entries = 500\n")
         # Stands in for a log of terabytes.
-        prepend_settings("observer-0", "tuning.backfill_bytes_per_second = 200000\n")
+        prepend_settings("observer-0", format_archives(["archive"]) + "tuning.backfill_bytes_per_second = 200000\n")
         run_command("cluster", "up")
         client = attestlog.Client(
             attestlog.Genesis.load_file("cluster/genesis.json"),

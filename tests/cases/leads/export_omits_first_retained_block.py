@@ -8,6 +8,7 @@ import time
 
 from case_support import IS_CONTROL, run_case
 from leads_support import create_cluster
+from retention_settings import format_retention
 from storage_support import FREQUENT_SNAPSHOTS, PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS
 
 
@@ -23,7 +24,7 @@ def find_faults():
             payments.append(cluster.commit_transfer())
             time.sleep(0.02)
         cluster.stop_all()
-        cluster.write_settings("verifier-0", f'{archive_setting}retention = "1h"\n{FREQUENT_SNAPSHOTS}')
+        cluster.write_settings("verifier-0", archive_setting + format_retention("1h") + FREQUENT_SNAPSHOTS)
         cluster.start_all()
         height = cluster.get_status("verifier-0")["history_start_height"]
         node_sources = [[f"--node={node}", f"--from=height:{start}"] for start in (height - 1, height)]

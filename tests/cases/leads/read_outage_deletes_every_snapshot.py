@@ -9,6 +9,7 @@ import time
 
 from case_support import IS_CONTROL, poll_until, run_case
 from leads_support import create_cluster
+from retention_settings import format_retention
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS
 
 REQUIREMENTS = ["gcc"]
@@ -30,7 +31,7 @@ def find_faults():
         environment, trigger = cluster.prepare_disk_fault("read", "/snapshots/", errno.EIO)
         start_time = time.monotonic()
         for name in cluster.nodes:
-            cluster.write_settings(name, 'retention = "5s"\n')  # The default snapshot interval.
+            cluster.write_settings(name, format_retention("5s"))  # The default snapshot interval.
             cluster.start_process(name, environment)
         cluster.start_all()
         time.sleep(start_time + SCRUB_INTERVAL_SECONDS - 1 - time.monotonic())

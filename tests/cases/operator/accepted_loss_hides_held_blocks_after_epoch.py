@@ -1,10 +1,9 @@
-"""After a change of stake, the blocks below an accepted loss cannot be proven, although the observer holds them.
+"""After a change of stake, the blocks below a discarded range cannot be proven, although the observer holds them.
 
 `--control` leaves out the change of stake. `--without-loss` keeps it, and leaves out the observer's outage.
 """
 
 import json
-import re
 import signal
 import sys
 import time
@@ -15,11 +14,6 @@ from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_clust
 IS_EXPECTED_TO_FAIL = True
 NEEDS_IDLE_CORES = True
 OBSERVER = "observer-0"
-
-
-def find_lost_heights(cluster):
-    match = re.search(r"accept-loss --heights (\d+-\d+)", str(cluster.get_status(OBSERVER).get("problems")))
-    return match and match[1]
 
 
 def list_failed_reads(cluster, payment):
@@ -67,9 +61,7 @@ def find_faults():
             cluster.wait_until_ready([name])
         if has_loss:
             cluster.start_process(OBSERVER)
-            heights = wait_until(lambda: find_lost_heights(cluster), 60, "the observer's report of the loss")
-            cluster.run_command("accept-loss", f"--heights={heights}")
-            print(f"the payment has height {payment['height']}, and the loss is {heights}")
+            wait_until(lambda: cluster.is_ready_and_safe(OBSERVER), 60, "the observer's backfill")
         path = f"/v1/transfers/{payment['id']}"
         wait_until(lambda: cluster.send_request(OBSERVER, path)[1].get("status") == "committed", 60, "the old blocks")
         if faults := list_failed_reads(cluster, payment):

@@ -8,11 +8,12 @@ import time
 
 from case_support import IS_CONTROL, run_case, wait_until
 from record_support import build_transfer, create_cluster
+from retention_settings import format_retention
 
 TUNING = "[tuning]\nsnapshot_interval_entries = 2000\nmax_replay_entries = 5000\n"
 # The observer's rate limit makes the backfill of this short log last as a long log's would.
 SETTINGS_BY_ROLE = {
-    "verifier": 'retention = "2s"\n' + TUNING,
+    "verifier": format_retention("2s") + TUNING,
     "sequencer": TUNING,
     "observer": TUNING + "serve_bytes_per_second = 1000000\n",
 }

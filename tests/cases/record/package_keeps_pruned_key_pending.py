@@ -7,8 +7,9 @@ import uuid
 
 from case_support import IS_CONTROL, run_case, wait_until
 from record_support import build_transfer, create_cluster, describe_results
+from retention_settings import format_retention
 
-RETENTION_SETTINGS = 'worker_threads = 1\nretention = "8s"\ntuning.snapshot_interval_entries = 3000\n'
+RETENTION_SETTINGS = "worker_threads = 1\n" + format_retention("8s") + "tuning.snapshot_interval_entries = 3000\n"
 
 
 def find_faults():

@@ -10,10 +10,11 @@ import time
 
 from case_support import IS_CONTROL, run_case, wait_until
 from record_support import build_transfer, create_cluster, describe_results
+from retention_settings import format_retention
 
 IS_LATENCY_SENSITIVE = True
 MAX_DELAY_SECONDS = 2
-RETENTION_SETTINGS = 'worker_threads = 1\nretention = "15s"\ntuning.snapshot_interval_entries = 3000\n'
+RETENTION_SETTINGS = "worker_threads = 1\n" + format_retention("15s") + "tuning.snapshot_interval_entries = 3000\n"
 
 
 def find_faults():

@@ -11,9 +11,10 @@ from collections import Counter
 
 from case_support import IS_CONTROL, run_case, wait_until
 from record_support import build_transfer, create_cluster
+from retention_settings import format_retention
 
 REQUIREMENTS = ["libfaketime"]
-RETENTION_SETTINGS = 'worker_threads = 1\nretention = "15s"\ntuning.snapshot_interval_entries = 3000\n'
+RETENTION_SETTINGS = "worker_threads = 1\n" + format_retention("15s") + "tuning.snapshot_interval_entries = 3000\n"
 PAYMENT_COUNT = 700
 MAX_REPLY_SECONDS = 12
 

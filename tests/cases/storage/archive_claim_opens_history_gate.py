@@ -8,6 +8,7 @@ archive whose old files a cleanup job deletes. Each observer is wiped once the o
 import time
 
 from case_support import IS_CONTROL, poll_until, run_case
+from retention_settings import list_block_objects
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 # Longer than the validity of a statement of holdings.
@@ -29,7 +30,7 @@ def find_faults():
         for _ in range(512):
             cluster.commit_transfer(debit=3, credit=4)
         cluster.wait_until_pruned(pruning_nodes, payment["height"])
-        for path in archive.glob("segments/*.segment"):
+        for path in list_block_objects(archive):
             path.unlink()
         time.sleep(STATEMENT_DELAY_SECONDS)
         if cluster.get_transfer_status(payment["id"]) != "committed":

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from case_support import IS_CONTROL, run_case
+from retention_settings import list_block_objects
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 REQUIREMENTS = ["root"]
@@ -62,7 +63,7 @@ def find_faults():
                 peak_mib = measure_peak_mib(directory / "segments", pool.submit(start_under_load))
             error_lines = [line for line in cluster.read_log(NODE).splitlines() if "No space left" in line]
             exit_status, segment_mib = cluster.processes[NODE].poll(), count_segment_mib(NODE)
-            archived_count = len(list(cluster.root.glob("archive/segments/*.segment")))
+            archived_count = len(list_block_objects(cluster.root / "archive"))
             print(
                 f"segment_mib={segment_mib} peak_mib={peak_mib:.0f} archived_count={archived_count}",
                 *error_lines[:1],

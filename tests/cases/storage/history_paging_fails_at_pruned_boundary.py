@@ -8,6 +8,7 @@ import datetime
 import time
 
 from case_support import IS_CONTROL, run_case, wait_until
+from retention_settings import format_retention
 from storage_support import FREQUENT_SNAPSHOTS, SHORT_WINDOW_OPTIONS, create_cluster
 
 ATTEMPT_COUNT = 8
@@ -18,7 +19,7 @@ RECENT_BLOCK_COUNT = 512
 def find_faults():
     with create_cluster(observer_count=1, options=SHORT_WINDOW_OPTIONS) as cluster:
         for name in cluster.verifiers:
-            cluster.write_settings(name, 'retention = "20s"\n' + FREQUENT_SNAPSHOTS)
+            cluster.write_settings(name, format_retention("20s") + FREQUENT_SNAPSHOTS)
         cluster.start_all()
         time.sleep(2)
         from_time = datetime.datetime.now(datetime.UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")

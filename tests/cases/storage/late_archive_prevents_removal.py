@@ -5,9 +5,9 @@ removed. With `--control` the archives exist from the start. Release 0.2.0 passe
 """
 
 import signal
-import time
 
 from case_support import IS_CONTROL, run_case, wait_until
+from retention_settings import list_block_objects, parse_heights
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 
@@ -18,8 +18,8 @@ def find_faults():
             cluster.write_settings(name, f'archive_directory = "{cluster.root}/archive-{name}"\n' + PRUNING_SETTINGS)
 
         def get_first_archived_height(name):
-            files = (cluster.root / f"archive-{name}").glob("segments/*.segment")
-            return min((int(file.name.split("-")[0]) for file in files), default=0)
+            paths = list_block_objects(cluster.root / f"archive-{name}")
+            return parse_heights(paths[0].name).start if paths else 0
 
         for name in cluster.nodes:
             cluster.write_settings(name, PRUNING_SETTINGS)
@@ -34,7 +34,7 @@ def find_faults():
         for _ in range(512):
             cluster.commit_transfer()
         wait_until(lambda: all(map(get_first_archived_height, cluster.verifiers)), 60, "an archive is empty")
-        time.sleep(3)
+        wait_until(lambda: all(map(cluster.is_ready_and_safe, cluster.nodes)), 60, "a node is not history_safe")
         print("first archived heights:", {name: get_first_archived_height(name) for name in cluster.verifiers})
         leaving_name = max(cluster.verifiers, key=get_first_archived_height)
         result = cluster.change_epoch(f"--remove={leaving_name}", timeout="10s", check=False)

@@ -1,6 +1,6 @@
 """A hole in an archive must be reported or refilled, also after a restart of its node.
 
-Both observers archive. A segment file disappears from the archive of observer-0, which reports that, and the node then
+Both observers archive. An object disappears from the archive of observer-0, which reports that, and the node then
 restarts. With `--whole` the entire archive is lost. With `--control` the node does not restart.
 """
 
@@ -9,6 +9,7 @@ import signal
 import sys
 
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
+from retention_settings import list_block_objects
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 NAME = "observer-0"
@@ -26,8 +27,7 @@ def find_faults():
         cluster.wait_until_pruned(cluster.nodes, payment["height"])
 
         def list_payment_files():
-            ranges = {file: file.name.split("-")[:2] for file in archive.glob("segments/*.segment")}
-            return [file for file, (first, last) in ranges.items() if int(first) <= payment["height"] <= int(last)]
+            return list_block_objects(archive, payment["height"])
 
         def get_problem():
             problems = cluster.get_status(NAME).get("problems") or []

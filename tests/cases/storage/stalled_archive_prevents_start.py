@@ -6,7 +6,6 @@
 from case_support import IS_CONTROL, run_case, wait_until
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
-IS_EXPECTED_TO_FAIL = True
 REQUIREMENTS = ["gcc"]
 NODE = "verifier-0"
 
@@ -17,13 +16,17 @@ def find_faults():
         cluster.write_settings(NODE, f'archive_directory = "{archive}"\n' + PRUNING_SETTINGS)
         environment, trigger = cluster.prepare_disk_fault("read", "/archive/", 0)
         cluster.start_all()
-        wait_until((archive / "manifest").exists, 170, "the archive's manifest")
+        cluster.wait_until_pruned([NODE], 1)
         cluster.stop_process(NODE)
         if not IS_CONTROL:
             trigger.touch()
         process = cluster.start_process(NODE, environment)
         wait_until(lambda: process.poll() is not None or cluster.is_ready(NODE), 120, "the end of the start")
-        return [] if process.poll() is None else [f"{NODE} exited: {cluster.read_log(NODE).splitlines()[-1]}"]
+        if process.poll() is not None:
+            return [f"{NODE} exited: {cluster.read_log(NODE).splitlines()[-1]}"]
+        wait_until(lambda: cluster.get_status(NODE).get("voting"), 60, "the node's vote")
+        wait_until(lambda: IS_CONTROL or str(archive) in cluster.get_status(NODE).get("problem", ""), 90, "the report")
+        return []
 
 
 if __name__ == "__main__":

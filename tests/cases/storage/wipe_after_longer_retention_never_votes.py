@@ -6,6 +6,7 @@
 import signal
 
 from case_support import IS_CONTROL, poll_until, run_case
+from retention_settings import format_retention
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 TIMEOUT_SECONDS = 45
@@ -18,7 +19,7 @@ def find_faults():
         cluster.start_all()
         cluster.wait_until_pruned(cluster.nodes, cluster.commit_transfer()["height"])
         for name in cluster.nodes:
-            cluster.write_settings(name, PRUNING_SETTINGS if IS_CONTROL else 'retention = "90days"\n')
+            cluster.write_settings(name, PRUNING_SETTINGS if IS_CONTROL else format_retention("90days"))
             cluster.stop_process(name, signal.SIGTERM)
             cluster.start_all()
         for name in cluster.verifiers:

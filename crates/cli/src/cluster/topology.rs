@@ -1,5 +1,6 @@
 //! Lays out a new cluster on this machine.
 
+use std::fmt::Write;
 use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
@@ -122,6 +123,24 @@ pub fn plan_added_nodes(
     Ok(names.zip(ports).map(|(name, port)| (name, create_node_addresses(HOST, port))).collect())
 }
 
+/// Returns the settings that let a new node read the archives of a member, preferably one of its `role`, since it cannot
+/// pass its history gate without the pruned blocks. It also gets the retention of such a member of its role.
+fn copy_history_settings(directory: &ClusterDirectory, config: &EpochConfig, role: Role) -> Result<String> {
+    let members =
+        config.nodes.iter().filter_map(|it| Some((it.role, directory.parse_node_config(&it.name).ok()?)));
+    let readers = members.filter(|(_, settings)| !settings.list_archives().is_empty());
+    let Some((member_role, settings)) = readers.min_by_key(|(member_role, _)| *member_role != role) else {
+        return Ok(String::new());
+    };
+    let locations = Vec::from_iter(settings.list_archives().into_iter().map(|archive| archive.location));
+    let mut text = format!("archives = {}\n", serde_json::to_string(&locations)?);
+    if let Some(retention) = settings.retention.filter(|_| member_role == role) {
+        writeln!(text, "retention = \"{}\"", humantime::format_duration(retention))?;
+        writeln!(text, "min_archive_count = {}", locations.len())?;
+    }
+    Ok(text)
+}
+
 /// Writes the addresses, settings and first disks of the `nodes` that `config` adds.
 pub fn create_added_nodes(
     directory: &ClusterDirectory,
@@ -136,7 +155,8 @@ pub fn create_added_nodes(
             worker_threads: choose_thread_count(*role, node_count),
             ..NodePlan::new(name, *role, 0, HOST, 0)
         };
-        plan.write_node_settings(directory, &node, config.limits.block_interval_ms)?;
+        let history_settings = copy_history_settings(directory, config, *role)?;
+        plan.write_node_settings(directory, &node, config.limits.block_interval_ms, &history_settings)?;
         initialize_node(directory, &genesis, name, false)?;
         // A copy of this file then finds the cluster after every genesis node has left.
         directory.add_node_addresses(name, addresses)?;

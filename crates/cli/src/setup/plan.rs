@@ -113,7 +113,7 @@ pub fn write_cluster(
     plan.write_tokens(directory)?;
     plan.write_settings(&directory.get_gateway_config_path(), plan.gateway.worker_threads, "")?;
     for node in plan.nodes.iter().filter(|node| node.public_key.is_none()) {
-        plan.write_node_settings(directory, node, genesis.get_document().block_interval_ms)?;
+        plan.write_node_settings(directory, node, genesis.get_document().block_interval_ms, "")?;
         remove_unused_first_disk(directory, &node.name)?;
         initialize_node(directory, &genesis, &node.name, plan.is_replacement)?;
     }
@@ -198,10 +198,15 @@ impl ClusterPlan {
         directory: &ClusterDirectory,
         node: &NodePlan,
         block_interval_ms: Option<u32>,
+        history_settings: &str,
     ) -> Result<()> {
         let is_tuned = self.shares_cores && node.role == Role::Sequencer && block_interval_ms.is_none();
         let tuning = if is_tuned { SHARED_CORE_TUNING } else { "" };
-        self.write_settings(&directory.get_node_config_path(&node.name), node.worker_threads, tuning)
+        self.write_settings(
+            &directory.get_node_config_path(&node.name),
+            node.worker_threads,
+            &[history_settings, tuning].concat(),
+        )
     }
 
     /// Keeps a file that the operator prepared, and omits defaults so that upgrades can change them.
