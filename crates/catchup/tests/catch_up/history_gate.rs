@@ -45,7 +45,7 @@ fn run_check(cluster: &mut Cluster) -> bool {
 }
 
 fn remove_old_blocks(holdings: &mut Holdings) {
-    holdings.held_ranges = vec![50..=holdings.durable_height];
+    holdings.held_ranges = vec![30..=holdings.durable_height];
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn gate_needs_more_than_half_of_the_stake_for_every_lacked_height() {
     assert!(does_gate_open(|_, holdings| holdings.held_ranges = vec![6..=holdings.durable_height]));
 }
 
-/// Returns whether the gate opens, and the shortages, if every peer has pruned the heights below 50.
+/// Returns whether the gate opens, and the shortages, if every peer has pruned the heights below 30.
 fn check_with_archives(archived: ArchivedHeights) -> (bool, Vec<Shortage>) {
     let mut cluster = create_cluster_with_statements(|_, holdings| remove_old_blocks(holdings));
     cluster.nodes[0].store.reader.set_archived_heights(archived);
@@ -76,33 +76,33 @@ fn list_in_archives(last_height: u64) -> ArchivedHeights {
 
 #[test]
 fn pruned_heights_must_be_in_the_own_archives() {
-    assert_eq!(check_with_archives(list_in_archives(49)), (true, vec![]));
-    assert_eq!(check_with_archives(list_in_archives(48)), (false, vec![Shortage::NoCopy]));
+    assert_eq!(check_with_archives(list_in_archives(29)), (true, vec![]));
+    assert_eq!(check_with_archives(list_in_archives(28)), (false, vec![Shortage::NoCopy]));
     assert_eq!(check_with_archives(ArchivedHeights::default()), (false, vec![Shortage::NoCopy]));
     assert!(!does_gate_open(|_, holdings| {
         remove_old_blocks(holdings);
-        holdings.archived_ranges = vec![1..=49];
+        holdings.archived_ranges = vec![1..=29];
     }));
 }
 
 #[test]
 fn unreachable_archive_delays_history_safe_but_not_the_gate() {
-    for stored in [vec![], vec![1..=49]] {
+    for stored in [vec![], vec![1..=29]] {
         let archived = ArchivedHeights { has_archives: true, stored, ..ArchivedHeights::default() };
         assert_eq!(check_with_archives(archived), (true, vec![Shortage::UnconfirmedArchive]));
     }
     let read_back =
-        ArchivedHeights { has_archives: true, prunable: vec![1..=49], ..ArchivedHeights::default() };
+        ArchivedHeights { has_archives: true, prunable: vec![1..=29], ..ArchivedHeights::default() };
     assert_eq!(check_with_archives(read_back), (true, vec![]));
 }
 
 #[test]
 fn listing_does_not_count_against_the_objection_of_a_third_of_the_stake() {
     let unreachable = ArchivedHeights { has_archives: true, ..ArchivedHeights::default() };
-    let read_back = ArchivedHeights { prunable: vec![1..=49], ..list_in_archives(49) };
+    let read_back = ArchivedHeights { prunable: vec![1..=29], ..list_in_archives(29) };
     for (archived, objector_count, is_open) in [
-        (list_in_archives(49), 1, true),
-        (list_in_archives(49), 2, false),
+        (list_in_archives(29), 1, true),
+        (list_in_archives(29), 2, false),
         (unreachable, 2, false),
         (read_back, 2, true),
     ] {
@@ -135,7 +135,7 @@ fn archived_heights_that_no_peer_holds_are_not_missing() {
     let missing_count = reader.count_missing_blocks();
     reader.set_archived_heights(list_in_archives(200));
     assert!(run_check(&mut cluster));
-    assert_eq!(reader.count_missing_blocks(), missing_count - 44);
+    assert_eq!(reader.count_missing_blocks(), missing_count - 24);
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn loss_that_only_half_of_the_stake_accepted_keeps_the_gate_closed() {
     let accept_up_to = |last_accepting_peer| {
         move |peer, holdings: &mut Holdings| {
             remove_old_blocks(holdings);
-            holdings.accepted_losses.extend((peer <= last_accepting_peer).then_some(1..=49));
+            holdings.accepted_losses.extend((peer <= last_accepting_peer).then_some(1..=29));
         }
     };
     assert!(!does_gate_open(accept_up_to(2)));
