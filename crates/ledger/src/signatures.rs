@@ -3,12 +3,12 @@
 use attestlog_types::operation::check_signer_keys;
 use attestlog_types::{Block, Genesis, Hash, Signature, SignatureBatch, SignerIndex};
 use rayon::ThreadPool;
-use rayon::prelude::*;
 
+use crate::concurrency::{Task, run_tasks};
 use crate::{ExecutionError, SignerTable};
 
-/// A smaller batch costs more for each signature and does not repay waking a thread.
-const MIN_TASK_ENVELOPE_COUNT: usize = 16;
+/// A smaller batch does not repay waking a thread, which then also spins. See `journal/processor-time-of-a-block.md`.
+const MIN_TASK_ENVELOPE_COUNT: usize = 96;
 /// A larger batch costs no less for each signature, and the last one would keep the other threads waiting.
 const MAX_TASK_ENVELOPE_COUNT: usize = 256;
 
@@ -47,18 +47,18 @@ pub fn find_invalid_signatures(
     let thread_count = pool.map_or(1, ThreadPool::current_num_threads);
     let task_count =
         thread_count.min(count / MIN_TASK_ENVELOPE_COUNT).max(count.div_ceil(MAX_TASK_ENVELOPE_COUNT)).max(1);
-    let run_task = |task: usize| {
-        let range = task * count / task_count..(task + 1) * count / task_count;
-        let mut batch = SignatureBatch::default();
-        for (signer, (digest, signature)) in range.clone().map(&get_signature) {
-            batch.add_decompressed(signers.get_decompressed_key(signer), digest, signature);
-        }
-        batch.find_invalid().into_iter().map(move |offset| range.start + offset)
-    };
-    match pool.filter(|_| task_count > 1) {
-        None => (0..task_count).flat_map(run_task).collect(),
-        Some(pool) => {
-            pool.install(|| (0..task_count).into_par_iter().with_max_len(1).flat_map_iter(run_task).collect())
-        }
-    }
+    let mut invalid_indexes = vec![Vec::new(); task_count];
+    let get_signature = &get_signature;
+    let tasks = invalid_indexes.iter_mut().enumerate().map(|(task, invalid_indexes)| -> Task {
+        Box::new(move || {
+            let range = task * count / task_count..(task + 1) * count / task_count;
+            let mut batch = SignatureBatch::default();
+            for (signer, (digest, signature)) in range.clone().map(get_signature) {
+                batch.add_decompressed(signers.get_decompressed_key(signer), digest, signature);
+            }
+            invalid_indexes.extend(batch.find_invalid().into_iter().map(|offset| range.start + offset));
+        })
+    });
+    run_tasks(pool, tasks.collect());
+    invalid_indexes.concat()
 }
