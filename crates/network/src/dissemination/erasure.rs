@@ -4,7 +4,10 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use reed_solomon_simd::{DecoderResult, Error, ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
+use reed_solomon_simd::{DecoderResult, Error};
+
+use super::engine::FewShardsEngine;
 
 /// The codec works on blocks of this size.
 const SHARD_ALIGNMENT: usize = 64;
@@ -25,7 +28,13 @@ pub(super) fn encode_shards(
     ENCODER.with_borrow_mut(|slot| {
         let encoder = match slot {
             Some(encoder) => encoder,
-            None => slot.insert(ReedSolomonEncoder::new(data_count, recovery_count, shard_bytes)?),
+            None => slot.insert(HighRateEncoder::new(
+                data_count,
+                recovery_count,
+                shard_bytes,
+                FewShardsEngine::default(),
+                None,
+            )?),
         };
         encoder.reset(data_count, recovery_count, shard_bytes)?;
         shards.iter().try_for_each(|shard| encoder.add_original_shard(shard))?;
@@ -56,8 +65,8 @@ pub struct CompleteShards {
 
 thread_local! {
     // The working memory is reused, because a new allocation costs page faults and zeroing.
-    static ENCODER: RefCell<Option<ReedSolomonEncoder>> = const { RefCell::new(None) };
-    static DECODER: RefCell<Option<ReedSolomonDecoder>> = const { RefCell::new(None) };
+    static ENCODER: RefCell<Option<HighRateEncoder<FewShardsEngine>>> = const { RefCell::new(None) };
+    static DECODER: RefCell<Option<HighRateDecoder<FewShardsEngine>>> = const { RefCell::new(None) };
 }
 
 impl CompleteShards {
@@ -70,9 +79,13 @@ impl CompleteShards {
         DECODER.with_borrow_mut(|slot| {
             let decoder = match slot {
                 Some(decoder) => decoder,
-                None => {
-                    slot.insert(ReedSolomonDecoder::new(self.data_count, self.recovery_count, shard_bytes)?)
-                }
+                None => slot.insert(HighRateDecoder::new(
+                    self.data_count,
+                    self.recovery_count,
+                    shard_bytes,
+                    FewShardsEngine::default(),
+                    None,
+                )?),
             };
             decoder.reset(self.data_count, self.recovery_count, shard_bytes)?;
             for (&index, shard) in &self.shards {
@@ -94,5 +107,38 @@ impl CompleteShards {
             payload.extend_from_slice(&shard[..shard.len().min(self.payload_bytes - payload.len())]);
         }
         payload.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IteratorRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::dissemination::message::MAX_RELAY_COUNT;
+
+    #[test]
+    fn any_sufficient_shards_of_every_permitted_code_give_the_payload() {
+        let mut random = StdRng::seed_from_u64(1);
+        for data_count in 1..MAX_RELAY_COUNT {
+            for recovery_count in 1..=data_count.min(MAX_RELAY_COUNT - data_count) {
+                let payload_bytes = random.random_range(1..4_000);
+                let payload = Bytes::from_iter((0..payload_bytes).map(|_| random.random::<u8>()));
+                let all_shards = encode_shards(&payload, data_count, recovery_count).unwrap();
+                for _ in 0..10 {
+                    let shards =
+                        all_shards.iter().cloned().enumerate().choose_multiple(&mut random, data_count);
+                    let shards = BTreeMap::from_iter(shards);
+                    let complete = CompleteShards { shards, payload_bytes, data_count, recovery_count };
+                    assert_eq!(
+                        complete.decode_payload().unwrap(),
+                        payload,
+                        "{data_count} + {recovery_count}"
+                    );
+                }
+            }
+        }
     }
 }

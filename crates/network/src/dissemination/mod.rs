@@ -5,6 +5,7 @@
 //! timeout asks the origin for it, so a dead or lying relay costs only time.
 
 mod assembly;
+mod engine;
 mod erasure;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
