@@ -1,7 +1,7 @@
 //! Finds the names of block objects by listing: the days of each incarnation, and then the objects of one day.
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use attestlog_storage::HeldRange;
@@ -11,14 +11,14 @@ use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::name::{DAY_US, DayPrefix, ObjectName, format_blocks_prefix, format_object_prefix};
-use crate::store::{Store, map_concurrently};
+use crate::store::{Listing, Store, map_concurrently};
 
 /// About 100 kB each.
 const MAX_CACHED_LISTINGS: usize = 128;
 
 /// A quantity that never falls along the log.
 #[derive(Clone, Copy)]
-pub(crate) enum Coordinate {
+pub enum Coordinate {
     Height,
     Position,
     TimeUs,
@@ -33,24 +33,39 @@ impl Coordinate {
         }
     }
 
-    fn overlaps_range(self, range: &HeldRange, values: &RangeInclusive<u64>) -> bool {
-        let held = match self {
+    pub(crate) fn get_span(self, range: &HeldRange) -> Range<u64> {
+        match self {
             Self::Height => range.first_height..range.last_height + 1,
             Self::Position => range.first_position..range.end_position,
             Self::TimeUs => range.first_timestamp_us..range.last_timestamp_us + 1,
-        };
+        }
+    }
+
+    pub(crate) fn overlaps_range(self, range: &HeldRange, values: &RangeInclusive<u64>) -> bool {
+        let held = self.get_span(range);
         !held.is_empty() && held.start <= *values.end() && *values.start() < held.end
     }
 }
 
 /// An incarnation with one of its days, or with `None` for its tails.
-type ObjectPrefix = (IncarnationId, Option<DayPrefix>);
+pub(crate) type ObjectPrefix = (IncarnationId, Option<DayPrefix>);
 /// Its lock is held during the request, so that concurrent searches share one.
 type CachedListing = Arc<Mutex<Option<Vec<ObjectName>>>>;
 
+/// An archive, or a node's record of one.
+pub(crate) trait NameSource: Sync {
+    fn list_names(&self, prefix: &str) -> Result<Listing>;
+}
+
+impl NameSource for Store {
+    fn list_names(&self, prefix: &str) -> Result<Listing> {
+        self.list_names(prefix)
+    }
+}
+
 /// The objects of one lineage. Objects that are written after its creation may be missing.
 pub(crate) struct Catalog<'a> {
-    store: &'a Store,
+    store: &'a dyn NameSource,
     lineage: Lineage,
     /// Each list ascends.
     days: Vec<(IncarnationId, Vec<DayPrefix>)>,
@@ -58,7 +73,7 @@ pub(crate) struct Catalog<'a> {
 }
 
 impl<'a> Catalog<'a> {
-    pub fn list_days(store: &'a Store, lineage: &Lineage) -> Result<Self> {
+    pub fn list_days(store: &'a dyn NameSource, lineage: &Lineage) -> Result<Self> {
         let days = map_concurrently(&Vec::from_iter(lineage.iter_incarnations()), |incarnation| {
             let names = store.list_names(&format_blocks_prefix(*incarnation))?.prefixes;
             let mut days = Vec::from_iter(names.iter().filter_map(|name| DayPrefix::parse(name)));
@@ -111,6 +126,41 @@ impl<'a> Catalog<'a> {
         Ok(None)
     }
 
+    /// Returns the last permanent object that begins at or before `value` and satisfies `predicate`.
+    pub fn find_last_before(
+        &self,
+        coordinate: Coordinate,
+        value: u64,
+        predicate: impl Fn(&ObjectName) -> bool,
+    ) -> Result<Option<ObjectName>> {
+        let mut prefixes = self.get_day_prefixes();
+        prefixes.retain(|(_, day)| day.is_some_and(|day| coordinate.get_start(&day) <= value));
+        prefixes.sort_by_key(|(_, day)| *day);
+        let get_day = |(_, day): &ObjectPrefix| day.map(|day| day.day);
+        for day in prefixes.chunk_by(|left, right| get_day(left) == get_day(right)).rev() {
+            let is_eligible =
+                |name: &ObjectName| coordinate.get_span(&name.range).start <= value && predicate(name);
+            if let Some(name) = self.select_objects(day, is_eligible)?.pop() {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn get_day_prefixes(&self) -> Vec<ObjectPrefix> {
+        self.days.iter().flat_map(|(id, days)| days.iter().map(|day| (*id, Some(*day)))).collect()
+    }
+
+    /// Returns a catalog with the same days, and no listing yet.
+    pub fn copy_days(&self) -> Self {
+        Self {
+            store: self.store,
+            lineage: self.lineage.clone(),
+            days: self.days.clone(),
+            listings: Mutex::default(),
+        }
+    }
+
     pub fn list_tails(&self) -> Result<Vec<ObjectName>> {
         self.select_objects(
             &Vec::from_iter(self.days.iter().map(|(incarnation, _)| (*incarnation, None))),
@@ -157,7 +207,7 @@ impl<'a> Catalog<'a> {
         let results = map_concurrently(&unlisted, |(prefix, listing)| {
             let mut names = listing.lock();
             if names.is_none() {
-                *names = Some(self.list_objects(*prefix)?);
+                *names = Some(list_objects(self.store, &self.lineage, *prefix)?);
             }
             Ok(())
         });
@@ -177,10 +227,15 @@ impl<'a> Catalog<'a> {
         }
         listings.entry(prefix).or_default().clone()
     }
+}
 
-    fn list_objects(&self, (incarnation, day): ObjectPrefix) -> Result<Vec<ObjectName>> {
-        let file_names = self.store.list_names(&format_object_prefix(incarnation, day))?.objects;
-        let names = file_names.iter().filter_map(|file_name| ObjectName::parse(incarnation, day, file_name));
-        Ok(names.filter(|name| name.survives_in(&self.lineage)).collect())
-    }
+/// Returns the objects that no recovery of `lineage` has replaced.
+pub(crate) fn list_objects(
+    store: &dyn NameSource,
+    lineage: &Lineage,
+    (incarnation, day): ObjectPrefix,
+) -> Result<Vec<ObjectName>> {
+    let file_names = store.list_names(&format_object_prefix(incarnation, day))?.objects;
+    let names = file_names.iter().filter_map(|file_name| ObjectName::parse(incarnation, day, file_name));
+    Ok(names.filter(|name| name.survives_in(lineage)).collect())
 }

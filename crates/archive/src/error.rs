@@ -18,6 +18,16 @@ pub enum ArchiveError {
     #[error("{url} holds no archive")]
     NoArchive { url: String },
 
+    #[error(
+        "{url} no longer holds its archive; mount its volume, or delete {} to begin a new archive there",
+        record_directory.display()
+    )]
+    Vanished { url: String, record_directory: std::path::PathBuf },
+
+    /// A node has not tried the archive, because of an earlier failure.
+    #[error("{0}")]
+    Unusable(String),
+
     #[error("{url} is neither empty nor an archive")]
     NotEmpty { url: String },
 
@@ -70,5 +80,9 @@ impl ArchiveError {
                 | Self::InvalidProof { .. }
                 | Self::WrongCluster { .. }
         )
+    }
+
+    pub(crate) fn new_unavailable(action: &'static str, url: impl ToString, reason: impl ToString) -> Self {
+        Self::Unavailable { action, url: url.to_string(), reason: reason.to_string() }
     }
 }

@@ -15,7 +15,7 @@ use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 use crate::error::{ArchiveError, Result};
 
 /// Covers the whole transfer, so an object of 40 MB needs 3 Mbit/s. `AWS_TIMEOUT` overrides it.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// A caller reports a failure and tries again later, so the client only bridges short ones.
 const MAX_RETRIES: usize = 4;
 

@@ -82,7 +82,17 @@ impl ObjectName {
 
     /// Returns the path within the archive.
     pub fn format_path(&self) -> String {
-        format!("{}/{}", format_object_prefix(self.incarnation, self.day), self.format_file_name())
+        format!("{}/{}", self.format_prefix(), self.format_file_name())
+    }
+
+    pub(crate) fn format_prefix(&self) -> String {
+        format_object_prefix(self.incarnation, self.day)
+    }
+
+    /// The inverse of [`Self::format_path`] for a permanent object.
+    pub(crate) fn parse_path(path: &str) -> Option<Self> {
+        let [_, incarnation, _, day, file_name] = Vec::from_iter(path.split('/')).try_into().ok()?;
+        Self::parse(incarnation.parse().ok()?, Some(DayPrefix::parse(day)?), file_name)
     }
 
     fn format_file_name(&self) -> String {

@@ -4,16 +4,18 @@ use std::error::Error;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 use crate::error::{ArchiveError, Result};
-use crate::location::{Location, create_s3_client};
+use crate::location::{Location, REQUEST_TIMEOUT, create_s3_client};
 
 const RUNTIME_THREAD_COUNT: usize = 2;
 const MAX_CONCURRENT_CALLS: usize = 64;
@@ -26,7 +28,28 @@ pub struct RequestCounts {
     pub written_bytes: u64,
 }
 
+/// When each call began that has not returned.
+#[derive(Default)]
+pub(crate) struct PendingCalls(Mutex<Vec<Instant>>);
+
+impl PendingCalls {
+    /// The call lasts until the result is dropped.
+    pub fn begin_call(&self) -> impl Drop {
+        let start = Instant::now();
+        self.0.lock().push(start);
+        scopeguard::guard((), move |()| {
+            let starts = &mut *self.0.lock();
+            starts.iter().position(|other| *other == start).map(|index| starts.swap_remove(index));
+        })
+    }
+
+    pub fn find_oldest_age(&self) -> Option<Duration> {
+        self.0.lock().iter().min().map(Instant::elapsed)
+    }
+}
+
 /// The names directly below a prefix.
+#[derive(Default)]
 pub(crate) struct Listing {
     pub prefixes: Vec<String>,
     pub objects: Vec<String>,
@@ -38,6 +61,7 @@ pub struct Store {
     client: Arc<dyn ObjectStore>,
     /// `None` only during the drop.
     runtime: Option<Runtime>,
+    pending_calls: Arc<PendingCalls>,
     request_count: AtomicU64,
     read_bytes: AtomicU64,
     written_bytes: AtomicU64,
@@ -70,10 +94,16 @@ impl Store {
             location: location.clone(),
             client,
             runtime: Some(runtime.map_err(|error| create_error(&error))?),
+            pending_calls: Arc::default(),
             request_count: 0.into(),
             read_bytes: 0.into(),
             written_bytes: 0.into(),
         })
+    }
+
+    pub(crate) fn with_pending_calls(mut self, pending_calls: Arc<PendingCalls>) -> Self {
+        self.pending_calls = pending_calls;
+        self
     }
 
     pub fn get_location(&self) -> &Location {
@@ -184,14 +214,21 @@ impl Store {
             .expect("the store is not being dropped")
             .spawn(async move { sender.send(request.await).ok() });
         let create_error = |reason| ArchiveError::Unavailable { action, url: self.format_url(path), reason };
-        match receiver.recv() {
+        let _call = self.pending_calls.begin_call();
+        // The client of a bucket has its own timeout.
+        let timeout =
+            if let Location::Directory(_) = self.location { REQUEST_TIMEOUT } else { Duration::MAX };
+        match receiver.recv_timeout(timeout) {
             Ok(Ok(value)) => Ok(value),
             // A write gets this error if the bucket does not exist.
             Ok(Err(object_store::Error::NotFound { .. })) if matches!(action, "read" | "delete") => {
                 Err(ArchiveError::MissingObject { url: self.format_url(path) })
             }
             Ok(Err(error)) => Err(create_error(format_causes(&error))),
-            Err(mpsc::RecvError) => Err(create_error("the client has panicked".into())),
+            Err(mpsc::RecvTimeoutError::Timeout) => {
+                Err(create_error(format!("no answer within {timeout:?}")))
+            }
+            Err(mpsc::RecvTimeoutError::Disconnected) => Err(create_error("the client has panicked".into())),
         }
     }
 }

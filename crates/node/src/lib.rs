@@ -14,9 +14,11 @@
 //! | `epochs` | the members' addresses and `epochs.bin` |
 //! | `incarnations` | epoch proofs and recoveries, while the log stands still |
 //! | `maintenance`, `snapshots` | sealing, scrubbing and snapshots |
+//! | `archives`, `archiver`, `archive-pool` | the archives' status; for each archive, writing, reading back and scrubbing |
 //! | `history`, `history-merge` | an observer's account history index |
 
 mod accepted_losses;
+mod archiving;
 mod background;
 mod catch_up;
 mod catch_up_probe;

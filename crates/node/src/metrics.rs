@@ -1,5 +1,6 @@
 //! Prometheus metrics. `docs/operations.md` lists them.
 
+mod archives;
 mod capacity;
 mod delays;
 mod skipped_sequencers;
@@ -16,6 +17,7 @@ use prometheus_client::registry::{Metric, Registry};
 use crate::peer_metrics::PeerMetrics;
 use crate::trace::TraceMetrics;
 
+use self::archives::ArchiveMetrics;
 use self::capacity::CapacityMetrics;
 use self::delays::DelayMetrics;
 use self::skipped_sequencers::SkippedSequencers;
@@ -88,6 +90,7 @@ pub struct Metrics {
     pub forked: Gauge,
     pub liveness: Option<LivenessMetrics>,
     pub delays: DelayMetrics,
+    pub archives: ArchiveMetrics,
     pub capacity: CapacityMetrics,
     pub skipped_sequencers: SkippedSequencers,
     pub log_missing_blocks: Gauge,
@@ -135,6 +138,7 @@ impl Metrics {
         Self {
             stage_seconds,
             delays: DelayMetrics::new(registry),
+            archives: ArchiveMetrics::new(registry),
             capacity: CapacityMetrics::new(registry),
             skipped_sequencers: SkippedSequencers::new(registry),
             reports,

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
+use attestlog_archive::ArchiveSet;
 use attestlog_config::ClusterDirectory;
 use attestlog_consensus::{Input, Time};
 use attestlog_driver::CatchUpEvent;
@@ -42,6 +43,7 @@ pub struct Shared {
     pub replica: Arc<Replica>,
     pub directory: ClusterDirectory,
     pub data_directory: PathBuf,
+    pub archives: Arc<ArchiveSet>,
     pub metrics: Metrics,
     pub tracer: Arc<Tracer>,
     pub liveness: VerifierLiveness,

@@ -25,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::accepted_losses::watch_accepted_losses;
+use crate::archiving::Archiving;
 use crate::background::{start_maintenance, start_snapshots};
 use crate::catch_up::CatchUpThread;
 use crate::catch_up_probe::should_load_state;
@@ -74,10 +75,13 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let file_system = Arc::new(RealFileSystem);
     #[cfg(feature = "fault-injection")]
     let file_system = crate::faults::start_injection(directory.get_node_directory(name), file_system)?;
-    let store = retry_while_locked(|| {
-        let config = create_storage_config(&config)
-            .with_watermark_in(&directory.get_node_directory(name), is_unsigned_amnesiac);
-        open_store(file_system.clone(), &data_directory, genesis.clone(), config)
+    let mut archiving = Archiving::new(&config, &data_directory)?;
+    let storage_config = create_storage_config(&config)
+        .with_watermark_in(&directory.get_node_directory(name), is_unsigned_amnesiac);
+    let store = archiving.open_store(&genesis, storage_config, |config| {
+        retry_while_locked(|| {
+            open_store(file_system.clone(), &data_directory, genesis.clone(), config.clone())
+        })
     })?;
     tracing::info!(disk = ?store.recovered.disk, final_height = store.recovered.final_header.height, "opened the log");
 
@@ -96,6 +100,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
         replica: Arc::new(Replica::new(membership.clone(), store.reader, &store.recovered)),
         directory: directory.clone(),
         data_directory,
+        archives: archiving.get_archives(),
         vote_delays: Default::default(),
         liveness: VerifierLiveness::new(&membership.committee, &settings.core),
         reports: ReportLog::open(directory.get_node_directory(name).join("reports.jsonl"), &metrics),
@@ -126,10 +131,12 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     }
     let journal = Journal::start(&shared, store.writer)?;
     let thread_pool = create_thread_pool("verify", thread_count)?;
-    let executor = Executor::new(shared.replica.clone(), thread_pool.clone());
+    let executor = Executor::new(shared.replica.clone(), thread_pool.clone())
+        .with_finality_observer(archiving.create_finality_observer());
     let executor = start_executor(&shared, executor, journal.clone())?;
     watch_accepted_losses(&shared, name, !config.list_archives().is_empty(), store.recovered.disk)?;
     start_maintenance(&shared, store.maintenance.clone())?;
+    archiving.start_threads(&shared, &store.maintenance)?;
     start_snapshots(&shared, store.snapshots.clone(), config.tuning.snapshot_interval_entries)?;
 
     let control_runtime = Builder::new_current_thread().enable_all().build()?;

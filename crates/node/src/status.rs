@@ -41,6 +41,8 @@ pub struct StatusBoard {
     pub vote_heights: Vec<u64>,
     /// Set and cleared by whichever thread detects them.
     pub problems: ProblemBoard,
+    /// One for each condition of each archive.
+    pub archive_problems: Vec<String>,
     /// Why the state on disk was unusable, until a downloaded one has replaced it.
     pub state_load_error: Option<String>,
     /// Set by the journal's thread while it writes and syncs a batch.

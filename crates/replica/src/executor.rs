@@ -39,7 +39,11 @@ pub struct Executor {
     pub(crate) duplicate_filter: DuplicateFilter,
     /// Gives the reviews between two searches their time and their quarantine.
     pub(crate) last_search: Option<OverdueSearch>,
+    finality_observer: Option<FinalityObserver>,
 }
+
+/// Runs after the ledger's final height has risen, while the heights since the last call can still be pinned.
+pub type FinalityObserver = Box<dyn FnMut(&Ledger) + Send>;
 
 /// What the stages share.
 pub(crate) struct StageContext {
@@ -148,7 +152,12 @@ impl Executor {
             last_build: None,
             duplicate_filter: DuplicateFilter::new(),
             last_search: None,
+            finality_observer: None,
         }
+    }
+
+    pub fn with_finality_observer(self, finality_observer: Option<FinalityObserver>) -> Self {
+        Self { finality_observer, ..self }
     }
 
     pub fn handle_request(&mut self, request: ExecutionRequest) -> ExecutionResult {
@@ -219,6 +228,7 @@ impl Executor {
         let ledger = self.replica.ledger.read();
         let Some(ledger) = ledger.as_ref() else { return };
         ledger.finalize(height);
+        self.finality_observer.iter_mut().for_each(|observe| observe(ledger));
         ledger.release_history(find_oldest_needed_height(ledger));
         // An id is in the index of a sealed segment once every block that could hold it is sealed.
         ledger.release_ids(*self.replica.genesis.get_admitted_id_times(sealed_until_us).start());

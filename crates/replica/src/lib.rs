@@ -22,7 +22,7 @@ mod trace;
 mod verification;
 
 pub use chain::FinalChain;
-pub use executor::Executor;
+pub use executor::{Executor, FinalityObserver};
 pub use intake::{
     ClientId, ClientSink, HashedEnvelope, Intake, IntakeLimits, IntakeStatistics, IntakeStep, StreamMessage,
     StreamPosition, TokenId,

@@ -50,7 +50,7 @@ impl HeldRange {
         self.last_timestamp_us = later.last_timestamp_us;
     }
 
-    pub(crate) fn estimate_sealed_bytes(&self) -> u64 {
+    pub fn estimate_sealed_bytes(&self) -> u64 {
         let entry_bytes = (self.end_position - self.first_position).saturating_mul(TYPICAL_ENTRY_BYTES);
         entry_bytes
             .saturating_add((self.last_height - self.first_height + 1).saturating_mul(TYPICAL_BLOCK_BYTES))

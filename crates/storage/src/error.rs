@@ -88,7 +88,7 @@ impl StorageError {
 }
 
 /// Formats the first few of `ranges` for a message.
-pub(crate) fn format_heights(ranges: &[RangeInclusive<u64>]) -> String {
+pub fn format_heights(ranges: &[RangeInclusive<u64>]) -> String {
     const MAX_RANGE_COUNT: usize = 4;
     let listed =
         ranges.iter().take(MAX_RANGE_COUNT).map(|range| format!("{} to {}", range.start(), range.end()));

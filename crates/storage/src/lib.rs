@@ -44,7 +44,7 @@ pub use cache::Cache;
 pub use catalog::{HeldRange, coalesce_ranges};
 pub use config::{RetentionConfig, StorageConfig, UnsignedAmnesiaPredicate, WatermarkConfig};
 pub use epochs::{read_stored_epochs, truncate_links};
-pub use error::{Result, StorageError};
+pub use error::{Result, StorageError, format_heights};
 #[cfg(feature = "fault-injection")]
 pub use file_system::{CrashMode, Fault, MemoryFileSystem};
 pub use file_system::{DirectoryLock, File, FileSystem, OpenMode, RealFileSystem};

@@ -59,6 +59,8 @@ pub(crate) struct LogState {
     pub policy: HistoryPolicy,
     pub retention: Option<RetentionConfig>,
     pub archived: ArchivedHeights,
+    /// Where the id window of the oldest snapshot starts, as of the pruner's latest look; 0 without one.
+    pub window_start_us: u64,
     /// The final height that a crash cannot lower.
     pub durable_height: u64,
     /// The final height at the start, or of a later checkpoint. The ledger was restored at or below
@@ -112,6 +114,7 @@ impl LogState {
             policy: HistoryPolicy::default(),
             retention: None,
             archived: ArchivedHeights::default(),
+            window_start_us: 0,
             damage: BTreeMap::new(),
             damaged_segments: Vec::new(),
             fork_height: None,

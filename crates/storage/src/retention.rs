@@ -100,6 +100,10 @@ impl LogReader {
         self.log.state.write().archived = heights;
     }
 
+    pub fn get_accepted_losses(&self) -> Vec<RangeInclusive<u64>> {
+        self.log.state.read().policy.accepted_losses.clone()
+    }
+
     /// Returns the height up to which every gap is older than the retention, or 0. The times of the blocks in a gap are
     /// unknown, so it follows from the pruned height and the held blocks.
     pub fn get_expired_height(&self) -> u64 {
@@ -121,6 +125,16 @@ impl LogReader {
         let state = self.log.state.read();
         let paused = state.archived.is_backfill_paused.then(|| 0..=state.compute_expired_height());
         subtract_ranges(state.list_missing_ranges(&self.log.genesis), paused)
+    }
+
+    /// Returns about how many bytes the segments from `first_height` on take, of those that only wait for the archives or
+    /// for pruning. The first one does not count, because it stays while the gap below it does.
+    pub fn estimate_prunable_bytes(&self, first_height: u64) -> u64 {
+        let state = self.log.state.read();
+        let end_us = state.compute_expiry_us().unwrap_or(0).min(state.window_start_us);
+        let segments = state.catalog.get_segments_from(|range| range.first_height > first_height).windows(2);
+        let unneeded = segments.take_while(|pair| pair[1].range.first_timestamp_us <= end_us);
+        unneeded.map(|pair| pair[0].range.estimate_sealed_bytes()).sum()
     }
 
     /// Returns the last height in the node's archives, or 0. After a restore, that block may be above the final one.

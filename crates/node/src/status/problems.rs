@@ -36,7 +36,10 @@ impl Shared {
         }
         let failed_tasks = self.replica.chain.get_reader().list_maintenance_problems();
         problems.extend(
-            failed_tasks.into_iter().map(|message| HealthProblem::new(ProblemKind::Maintenance, message)),
+            failed_tasks
+                .into_iter()
+                .chain(board.archive_problems.clone())
+                .map(|message| HealthProblem::new(ProblemKind::Maintenance, message)),
         );
         problems.sort_by_key(|problem| problem.kind);
         problems

@@ -41,6 +41,7 @@ fn select_segment(context: &Context) -> Result<Option<Segment>> {
         context.snapshots.list_heights()?.first().copied().filter(|height| *height <= durable_height);
     let snapshot = oldest_height.map(|height| context.snapshots.open_latest(height)).transpose()?.flatten();
     let window_start_us = snapshot.map(|it| compute_window_start_us(&context.log.genesis, it.get_header()));
+    context.log.state.write().window_start_us = window_start_us.unwrap_or(0);
     // Only a block at or before the window's start proves to recovery that the window is whole.
     Ok(window_start_us.filter(|start_us| next.range.first_timestamp_us <= *start_us).map(|_| segment))
 }
