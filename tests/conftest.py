@@ -1,3 +1,4 @@
+import os
 import tempfile
 from pathlib import Path
 
@@ -6,6 +7,7 @@ from environment import reserve_ports
 from faulty_cluster import FaultyCluster
 from local_cluster import LocalCluster
 from postgres_server import PostgresServer
+from s3_server import S3Server
 
 
 @pytest.fixture
@@ -23,6 +25,17 @@ def postgres_server():
         server.start_server()
         yield server
         server.crash_server()
+
+
+@pytest.fixture
+def s3_server(tmp_path, monkeypatch):
+    """The processes that the test starts get the credentials of a writer, and no other `AWS_*` variable."""
+    with S3Server(tmp_path / "s3") as server:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in server.get_environment().items():
+            monkeypatch.setenv(name, value)
+        yield server
 
 
 @pytest.fixture
