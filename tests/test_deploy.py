@@ -109,6 +109,9 @@ def test_prometheus_answers_the_dashboard_and_sees_stake_fall(cluster):
     def wait_for_sample(expression):
         return wait_until(lambda: query_prometheus(cluster, expression), f"{expression} has a sample")
 
+    cluster.stop_service("observer-0")
+    cluster.run_script('sed -i "1i archive_directory = \'$DATA-archive\'" "$D/nodes/$NAME/node.toml"', "observer-0")
+    cluster.start_service("observer-0")
     cluster.start_prometheus()
     wait_for_sample(f"sum(up) == {len(NODES) + 1}")
     wait_for_sample("max(attestlog_live_stake_ratio) == 1")

@@ -289,3 +289,31 @@ tests:
           - {labels: '{alertname="AttestlogCapacityLow",resource="holds"}', value: 1}
           - {labels: '{alertname="AttestlogCapacityLow",resource="keys"}', value: 1}
           - {labels: '{alertname="AttestlogCapacityAlmostFull",resource="keys"}', value: 1}
+
+  - name: each condition of an archive is one alert, and a short outage is none
+    interval: 1m
+    input_series:
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="unreachable"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="slow"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="unwritable"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="behind"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="incomplete"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="damaged"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="a",archive="x",condition="foreign"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="b",archive="x",condition="slow"}', values: 1x20}
+      - {series: 'attestlog_archive_problem{instance="c",archive="y",condition="unreachable"}', values: 0x7 1x12}
+      - {series: 'attestlog_disk_remaining_seconds{instance="a"}', values: 86400x20}
+      - {series: 'attestlog_disk_remaining_seconds{instance="b"}', values: 864000x20}
+      - {series: 'attestlog_disk_remaining_seconds{instance="c"}', values: 86400x20}
+    promql_expr_test:
+      - expr: 'count by (alertname, instance, condition) (ALERTS{alertstate="firing",alertname=~"AttestlogArchive.*"})'
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="AttestlogArchiveStalled",condition="unreachable"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveStalled",condition="slow"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveStalled",condition="unwritable"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveStalled",condition="behind"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveDamaged",condition="incomplete"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveDamaged",condition="damaged"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveDamaged",condition="foreign"}', value: 1}
+          - {labels: '{alertname="AttestlogArchiveFillsDisk",instance="a"}', value: 1}

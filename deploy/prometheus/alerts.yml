@@ -122,6 +122,30 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} sees too few copies of some final blocks; its /v1/status names the heights. Empty no disk."
 
+      # Many nodes share an archive, so these are one alert for each archive and condition.
+      - alert: AttestlogArchiveStalled
+        expr: count by (archive, condition) (attestlog_archive_problem{condition=~"unreachable|slow|unwritable|behind"} == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes find the archive {{ $labels.archive }} {{ $labels.condition }}, which stops their pruning."
+
+      - alert: AttestlogArchiveDamaged
+        expr: count by (archive, condition) (attestlog_archive_problem{condition=~"incomplete|damaged|foreign"} == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes find the archive {{ $labels.archive }} {{ $labels.condition }}; their /v1/status has the cause."
+
+      - alert: AttestlogArchiveFillsDisk
+        expr: >-
+          min by (job, instance) (attestlog_disk_remaining_seconds) < 7 * 86400
+          and on (instance) attestlog_archive_problem == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "An archive of {{ $labels.instance }} has a problem. Without pruning, its disk lasts {{ $value | humanizeDuration }}."
+
       - alert: AttestlogLogIncomplete
         expr: max by (job, instance) (attestlog_log_missing_blocks > 0 and delta(attestlog_log_missing_blocks[30m]) >= 0)
         for: 30m

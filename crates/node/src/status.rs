@@ -158,9 +158,21 @@ impl Shared {
         if let Ok(disk) = rustix::fs::statvfs(&self.data_directory) {
             metrics.disk_available_ratio.set(disk.f_bavail as f64 / disk.f_blocks.max(1) as f64);
         }
+        metrics
+            .disk_remaining_seconds
+            .set(self.estimate_disk_duration().unwrap_or(Duration::MAX).as_secs_f64());
         if let Some(memory) = memory_stats::memory_stats() {
             metrics.resident_memory_bytes.set(memory.physical_mem as i64);
         }
+    }
+
+    /// Returns how long the data disk lasts if nothing is pruned, at the mean growth of the newest consecutive blocks.
+    pub fn estimate_disk_duration(&self) -> Option<Duration> {
+        let disk = rustix::fs::statvfs(&self.data_directory).ok()?;
+        let range = self.replica.chain.get_reader().get_ranges().pop()?;
+        let seconds = (range.last_timestamp_us - range.first_timestamp_us) as f64 / 1e6;
+        let ratio = (disk.f_bavail * disk.f_frsize) as f64 / range.estimate_sealed_bytes() as f64;
+        Duration::try_from_secs_f64(seconds * ratio).ok().filter(|_| seconds > 0.0)
     }
 
     /// Returns at least 1 until the node is ready, because it does not know the log's end before.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_archive::{ArchiveStatus, Condition};
-use attestlog_storage::{ArchivedHeights, LogReader};
+use attestlog_storage::ArchivedHeights;
 
 use super::snapshots::SnapshotSlot;
 use crate::shared::Shared;
@@ -37,9 +37,9 @@ impl Monitor {
         let is_backfill_paused = is_disk_low || self.is_writer_busy(shared, &statuses);
         log.set_archived_heights(ArchivedHeights { is_backfill_paused, ..heights });
 
-        let disk = disk.filter(|_| shared.archives.get_settings().retention.is_some());
-        let disk_duration = disk.and_then(|disk| estimate_disk_duration(log, disk.f_bavail * disk.f_frsize));
-        statuses.iter().for_each(|status| shared.metrics.archives.record_status(status, disk_duration));
+        let disk_duration =
+            shared.archives.get_settings().retention.and_then(|_| shared.estimate_disk_duration());
+        statuses.iter().for_each(|status| shared.metrics.archives.record_status(status));
         shared.status.lock().archive_problems = self.report_conditions(&statuses, disk_duration);
     }
 
@@ -82,12 +82,4 @@ impl Monitor {
         }
         messages
     }
-}
-
-/// Assumes that the log keeps growing at the mean rate of its newest consecutive blocks.
-fn estimate_disk_duration(log: &LogReader, available_bytes: u64) -> Option<Duration> {
-    let range = log.get_ranges().pop()?;
-    let seconds = (range.last_timestamp_us - range.first_timestamp_us) as f64 / 1e6;
-    let duration = seconds * available_bytes as f64 / range.estimate_sealed_bytes() as f64;
-    Duration::try_from_secs_f64(duration).ok().filter(|_| seconds > 0.0)
 }

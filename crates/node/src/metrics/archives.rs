@@ -1,7 +1,5 @@
 //! The gauges of a node's archives.
 
-use std::time::Duration;
-
 use attestlog_archive::{ArchiveStatus, Condition};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -16,7 +14,6 @@ pub struct ArchiveMetrics {
     height: ArchiveFamily<Gauge>,
     lag_seconds: ArchiveFamily<FloatGauge>,
     read_bytes: ArchiveFamily<Gauge>,
-    disk_remaining_seconds: ArchiveFamily<FloatGauge>,
 }
 
 impl ArchiveMetrics {
@@ -34,16 +31,10 @@ impl ArchiveMetrics {
                 "archive_read_bytes",
                 "Bytes read since the archive was opened",
             ),
-            disk_remaining_seconds: register_metric(
-                registry,
-                "archive_disk_remaining_seconds",
-                "How long the data disk lasts, while the archive's conditions may stop pruning",
-            ),
         }
     }
 
-    /// `disk_duration` is how long the disk lasts without pruning, if the node prunes.
-    pub fn record_status(&self, status: &ArchiveStatus, disk_duration: Option<Duration>) {
+    pub fn record_status(&self, status: &ArchiveStatus) {
         // The encoder does not escape the values of labels.
         let label = ("archive", status.location.replace(['\\', '"', '\n'], "_"));
         for condition in Condition::ALL {
@@ -57,11 +48,5 @@ impl ArchiveMetrics {
         self.read_bytes
             .get_or_create(&labels)
             .set(status.request_counts.map_or(0, |it| it.read_bytes).cast_signed());
-        match disk_duration.filter(|_| !status.conditions.is_empty()) {
-            Some(duration) => {
-                _ = self.disk_remaining_seconds.get_or_create(&labels).set(duration.as_secs_f64())
-            }
-            None => _ = self.disk_remaining_seconds.remove(&labels),
-        }
     }
 }
