@@ -22,6 +22,8 @@ pub struct DescriptorBudget {
     pub client_connections: usize,
     /// On each of the peer and client ports.
     pub pending_handshakes: usize,
+    /// What the sockets leave for files.
+    pub storage_files: usize,
 }
 
 impl DescriptorBudget {
@@ -33,7 +35,7 @@ impl DescriptorBudget {
         // One connection for reads to each node, and one for submissions to each sequencer.
         let http_connections =
             subtract_reserve(read_open_file_limit(), GATEWAY_FILE_DESCRIPTORS + 2 * node_count)?;
-        Ok(Self { http_connections, client_connections: 0, pending_handshakes: 0 })
+        Ok(Self { http_connections, client_connections: 0, pending_handshakes: 0, storage_files: 0 })
     }
 
     fn divide_node_limit(limit: usize, node_count: usize) -> Result<Self, StartError> {
@@ -45,7 +47,7 @@ impl DescriptorBudget {
         let pending_handshakes = (connection_count / 8).min(MAX_PENDING_HANDSHAKES);
         let client_connections = (connection_count / 4).min(MAX_CLIENT_CONNECTIONS);
         let http_connections = connection_count - 2 * pending_handshakes - client_connections;
-        Ok(Self { http_connections, client_connections, pending_handshakes })
+        Ok(Self { http_connections, client_connections, pending_handshakes, storage_files: storage_count })
     }
 }
 

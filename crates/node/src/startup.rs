@@ -291,6 +291,7 @@ async fn start_client_servers(
 ) -> Result<()> {
     let (replica, addresses) = (&shared.replica, directory.load_listen_addresses(name)?);
     let budget = DescriptorBudget::for_node(replica.get_committee().get_nodes().len())?;
+    replica.chain.get_reader().set_max_open_segments(budget.storage_files / 4);
     let tokens = Arc::new(directory.open_token_store()?);
     let client_tokens = tokens.clone();
     let authorize = move |token: &str| tokens.authorize(token);

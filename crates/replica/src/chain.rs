@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use attestlog_storage::{Cache, LogReader, StorageError};
-use attestlog_types::{Block, Certificate, FinalityProof, Header, ReceiptIndex};
+use attestlog_types::{Block, BlockReceipt, Certificate, FinalityProof, Header, ReceiptIndex};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 /// Blocks that the log already holds stay in memory up to these limits, for feeds and lagging peers.
 const MAX_RECENT_BLOCKS: usize = 512;
 const MAX_RECENT_ENTRIES: u64 = 1 << 17;
-/// About 3.5 million entries. Retries and status checks after an outage hit the same blocks many times.
+/// Retries and status checks hit the newest blocks many times. Receipts of older ones come from frames, uncached.
+const MAX_RECEIPT_CACHE_ENTRIES: u64 = 3_000_000;
 const RECEIPT_CACHE_BYTES: usize = 128 << 20;
 const MAX_RECEIPT_CACHE_BLOCKS: usize = 8192;
 
@@ -151,7 +152,22 @@ impl FinalChain {
         self.find_recent_block(height)?.map_or_else(|| self.reader.read_block(height), Ok)
     }
 
-    pub(crate) fn read_receipt_index(&self, height: u64) -> Result<Arc<ReceiptIndex>, StorageError> {
+    /// Returns the receipt of the non-empty, strictly ascending `indexes` of the block of `finality`.
+    pub(crate) fn read_receipt(
+        &self,
+        indexes: Vec<u32>,
+        finality: FinalityProof,
+    ) -> Result<BlockReceipt, StorageError> {
+        let (head, header) = (self.get_head(), finality.header);
+        let is_cached = head.height - header.height < MAX_RECEIPT_CACHE_BLOCKS as u64
+            && head.first_position - header.first_position < MAX_RECEIPT_CACHE_ENTRIES;
+        if !is_cached && let Some(receipt) = self.reader.read_framed_receipt(&indexes, &finality)? {
+            return Ok(receipt);
+        }
+        Ok(self.read_receipt_index(header.height)?.create_receipt(indexes, finality))
+    }
+
+    fn read_receipt_index(&self, height: u64) -> Result<Arc<ReceiptIndex>, StorageError> {
         let key = (self.reader.get_replaced_segment_count(), height);
         if let Some(index) = self.receipt_indexes.lock().get(&key) {
             return Ok(index);

@@ -5,10 +5,14 @@ use std::collections::BTreeSet;
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, QueryError};
 use attestlog_types::{
-    AbsenceStatement, BlockReceipt, Header, MAX_ENVELOPE_OPERATIONS, Membership, Operation, TransferId,
+    AbsenceStatement, BlockReceipt, Header, MAX_ENVELOPE_OPERATIONS, Membership, ResultCode, TransferId,
 };
 
 use crate::Replica;
+
+/// Scanning a frame costs as much as finding this many ids, so it is done only if as many follow within `NEARBY_ID_MS`.
+const MIN_NEARBY_IDS: usize = 4;
+const NEARBY_ID_MS: u64 = 20;
 
 impl Replica {
     /// Returns the answer and the head at which it holds.
@@ -34,8 +38,11 @@ impl Replica {
             match self.chain.get_reader().find_id(&id) {
                 Ok(Some(position)) => {
                     found.push((position, id));
-                    // If this fails, the remaining ids are searched one by one.
-                    let _ = self.take_ids_in_block(position, &mut older_ids, &mut found);
+                    let is_near = |next: &&TransferId| next.get_time_ms() <= id.get_time_ms() + NEARBY_ID_MS;
+                    if older_ids.iter().take(MIN_NEARBY_IDS).filter(is_near).count() == MIN_NEARBY_IDS {
+                        // If this fails, the remaining ids are searched one by one.
+                        let _ = self.take_nearby_ids(position, &mut older_ids, &mut found);
+                    }
                 }
                 Ok(None) if head.timestamp_us > *self.genesis.get_id_window_us(&id).end() => {
                     absent_ids.push(id)
@@ -70,13 +77,10 @@ impl Replica {
         }
         let read_receipt = || {
             let Some(height) = self.chain.find_height_by_position(position)? else { return Ok(None) };
-            let receipt_index = self.chain.read_receipt_index(height)?;
-            let header = receipt_index.get_header();
-            let first_index = (position - header.first_position) as u32;
-            let indexes = (first_index..header.entry_count.min(first_index + count)).collect();
-            Ok::<_, StorageError>(Some(
-                receipt_index.create_receipt(indexes, self.chain.read_finality_proof(height)?),
-            ))
+            let finality = self.chain.read_finality_proof(height)?;
+            let first_index = (position - finality.header.first_position) as u32;
+            let indexes = (first_index..finality.header.entry_count.min(first_index + count)).collect();
+            self.chain.read_receipt(indexes, finality).map(Some)
         };
         match read_receipt() {
             Ok(None) => Err(QueryError::NotFound(format!("position {position} is not final"))),
@@ -86,23 +90,29 @@ impl Replica {
         }
     }
 
-    /// Moves the `ids` whose outcomes share a block with `position` to `found`. The ids of a status check were
-    /// usually sent together, and a scan of the cached block is faster than a search of the index for each.
-    fn take_ids_in_block(
+    /// Moves the `ids` whose outcomes share a frame, or else a block, with `position` to `found`. The ids of a status
+    /// check were usually sent together, and one scan is faster than a search of the index for each.
+    fn take_nearby_ids(
         &self,
         position: u64,
         ids: &mut BTreeSet<TransferId>,
         found: &mut Vec<(u64, TransferId)>,
     ) -> Result<(), StorageError> {
         let (Some(&first_id), Some(&last_id)) = (ids.first(), ids.last()) else { return Ok(()) };
-        let Some(height) = self.chain.find_height_by_position(position)? else { return Ok(()) };
-        let block = self.chain.read_block(height)?;
         let times_ms = first_id.get_time_ms()..=last_id.get_time_ms();
-        let entries = block.get_body().get_operations().iter().zip(block.get_results());
-        for (position, (Operation { id, .. }, result)) in (block.get_header().first_position..).zip(entries) {
-            if times_ms.contains(&id.get_time_ms()) && result.is_outcome() && ids.remove(id) {
-                found.push((position, *id));
+        let take_id = |(position, (id, result)): (u64, (TransferId, ResultCode))| {
+            if times_ms.contains(&id.get_time_ms()) && result.is_outcome() && ids.remove(&id) {
+                found.push((position, id));
             }
+        };
+        if let Some(frame) = self.chain.get_reader().read_frame(position)? {
+            let entries = frame.entries.iter().map(|entry| (entry.operation.id, entry.result));
+            frame.get_positions().zip(entries).for_each(take_id);
+        } else if let Some(height) = self.chain.find_height_by_position(position)? {
+            let block = self.chain.read_block(height)?;
+            let entries = block.get_body().get_operations().iter().zip(block.get_results());
+            let entries = entries.map(|(operation, result)| (operation.id, *result));
+            (block.get_header().first_position..).zip(entries).for_each(take_id);
         }
         Ok(())
     }
@@ -128,13 +138,13 @@ impl Replica {
     /// Returns the receipt of the first position of `found` and of the others in its block.
     fn read_receipt(&self, found: &[(u64, TransferId)]) -> Result<Option<BlockReceipt>, StorageError> {
         let Some(height) = self.chain.find_height_by_position(found[0].0)? else { return Ok(None) };
-        let receipt_index = self.chain.read_receipt_index(height)?;
-        let header = receipt_index.get_header();
+        let finality = self.chain.read_finality_proof(height)?;
+        let header = &finality.header;
         let positions = found.iter().map(|(position, _)| *position);
         let indexes = positions
             .take_while(|position| *position < header.get_end_position())
             .map(|position| (position - header.first_position) as u32);
         let indexes = BlockReceipt::add_adjacent_indexes(indexes, header.entry_count);
-        Ok(Some(receipt_index.create_receipt(indexes, self.chain.read_finality_proof(height)?)))
+        self.chain.read_receipt(indexes, finality).map(Some)
     }
 }

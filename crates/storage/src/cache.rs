@@ -24,6 +24,11 @@ impl<K: Ord + Clone, V: Clone> Cache<K, V> {
         Self { entries, keys_by_last_use, use_count: 0, size_bytes: 0, capacity_bytes, max_entry_count }
     }
 
+    /// A lower limit applies from the next insertion.
+    pub fn set_max_entry_count(&mut self, count: usize) {
+        self.max_entry_count = count;
+    }
+
     pub fn get(&mut self, key: &K) -> Option<V> {
         let entry_count = self.entries.len() as u64;
         let entry = self.entries.get_mut(key)?;

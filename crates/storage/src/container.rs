@@ -10,7 +10,7 @@ use crate::changed_byte::restore_changed_byte;
 use crate::error::{Result, StorageError};
 use crate::file_system::{AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYTES, SequentialWriter};
 
-/// The version of every file but the manifest.
+/// The first version of every file.
 pub(crate) const STORAGE_VERSION: u32 = 1;
 /// The highest version of a manifest, and so of a directory.
 const MAX_VERSION: u32 = attestlog_types::FORMAT_2 as u32;
@@ -20,6 +20,11 @@ const CHECKSUM_BYTES: usize = 4;
 /// The content of a footer. `MAGIC` tells the kinds of file apart.
 pub(crate) trait Footer: BorshSerialize + BorshDeserialize {
     const MAGIC: [u8; 8];
+    const MAX_VERSION: u32 = MAX_VERSION;
+
+    fn decode_version(bytes: &[u8], _version: u32) -> std::io::Result<Self> {
+        borsh::from_slice(bytes)
+    }
 
     fn get_version(&self) -> u32 {
         STORAGE_VERSION
@@ -60,12 +65,28 @@ pub(crate) fn encode_value(value: &impl BorshSerialize) -> Vec<u8> {
 
 /// Refuses a file that another version of the program or another cluster wrote.
 pub(crate) fn check_origin(path: &Path, version: u32, cluster_id: Hash, expected_id: Hash) -> Result<()> {
-    let path = path.to_owned();
-    if !(STORAGE_VERSION..=MAX_VERSION).contains(&version) {
-        return Err(StorageError::UnsupportedVersion { path, actual: version, expected: MAX_VERSION });
+    check_version(path, version, MAX_VERSION)?;
+    check_cluster(path, cluster_id, expected_id)
+}
+
+fn check_version(path: &Path, version: u32, max_version: u32) -> Result<()> {
+    if !(STORAGE_VERSION..=max_version).contains(&version) {
+        return Err(StorageError::UnsupportedVersion {
+            path: path.to_owned(),
+            actual: version,
+            expected: max_version,
+        });
     }
+    Ok(())
+}
+
+fn check_cluster(path: &Path, cluster_id: Hash, expected_id: Hash) -> Result<()> {
     if cluster_id != expected_id {
-        return Err(StorageError::WrongCluster { path, actual: cluster_id, expected: expected_id });
+        return Err(StorageError::WrongCluster {
+            path: path.to_owned(),
+            actual: cluster_id,
+            expected: expected_id,
+        });
     }
     Ok(())
 }
@@ -99,6 +120,20 @@ impl ContainerWriter {
         self.file.append(&bytes)?;
         self.file.commit(name)
     }
+
+    /// Like [`Self::commit`] with the footer and the version of `original`, all of whose sections were appended.
+    pub fn commit_copy(mut self, name: &str, original: &ContainerReader) -> Result<()> {
+        let offset = self.file.get_length();
+        let bytes = original.read_exact(offset, original.length.saturating_sub(offset) as usize)?;
+        if bytes
+            .split_last_chunk()
+            .is_none_or(|(bytes, checksum)| crc32fast::hash(bytes).to_le_bytes() != *checksum)
+        {
+            return Err(original.create_damage_error("the footer does not follow the sections"));
+        }
+        self.file.append(&bytes)?;
+        self.file.commit(name)
+    }
 }
 
 pub(crate) struct ContainerReader {
@@ -129,8 +164,10 @@ impl ContainerReader {
         if crc32fast::hash(&bytes).to_le_bytes() != checksum {
             return Err(reader.create_damage_error("the footer does not match its checksum"));
         }
-        check_origin(&reader.file.path, trailer.version, trailer.cluster_id, cluster_id)?;
-        let footer = reader.decode_value(&bytes[..footer_length])?;
+        check_version(&reader.file.path, trailer.version, F::MAX_VERSION)?;
+        check_cluster(&reader.file.path, trailer.cluster_id, cluster_id)?;
+        let footer = F::decode_version(&bytes[..footer_length], trailer.version)
+            .map_err(|error| reader.create_damage_error(error))?;
         Ok((Self { version: trailer.version, ..reader }, footer))
     }
 
@@ -141,13 +178,28 @@ impl ContainerReader {
     }
 
     pub fn read_section(&self, section: Section) -> Result<Vec<u8>> {
-        let Section { offset, length, checksum } = section;
-        let bytes = self.read_exact(offset, length as usize)?;
-        if crc32fast::hash(&bytes) != checksum {
+        let bytes = self.read_unverified_section(section)?;
+        self.check_section(section, &bytes).map(|()| bytes)
+    }
+
+    /// Reads adjacent `sections` at once.
+    pub fn read_sections(&self, sections: &[Section]) -> Result<Vec<bytes::Bytes>> {
+        let Some(first) = sections.first() else { return Ok(Vec::new()) };
+        let length = sections.iter().map(|section| section.length as usize).sum();
+        let mut remaining = bytes::Bytes::from(self.read_exact(first.offset, length)?);
+        let take_section = |section: &Section| {
+            let bytes = remaining.split_to(section.length as usize);
+            self.check_section(*section, &bytes).map(|()| bytes)
+        };
+        sections.iter().map(take_section).collect()
+    }
+
+    fn check_section(&self, Section { offset, length, checksum }: Section, bytes: &[u8]) -> Result<()> {
+        if crc32fast::hash(bytes) != checksum {
             let reason = format!("the {length} bytes at offset {offset} do not match their checksum");
             return Err(self.create_damage_error(reason));
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// Returns the bytes without verifying their checksum. Only for diagnosing damage.

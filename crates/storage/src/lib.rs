@@ -29,7 +29,7 @@ mod version;
 
 /// The encodings that segments share with the objects of an archive.
 pub mod codec {
-    pub use crate::segment::entry_frame::{EntryFrame, EntryFrameEncoder, MAX_FRAME_ENTRIES};
+    pub use crate::segment::entry_frame::{EncodedFrame, EntryFrame, EntryFrameEncoder, MAX_FRAME_ENTRIES};
     pub use crate::segment::envelopes::{BlockAssembler, Envelopes};
     pub use crate::segment::frame::FrameHeaders;
     pub use crate::segment::id_index::{IdIndex, IdIndexBuilder, IndexKey, MAX_ENTRY_COUNT};

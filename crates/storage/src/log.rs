@@ -23,13 +23,10 @@ use crate::manifest::{CertifiedHeader, Condition, Manifest};
 use crate::seal_queue::SealQueue;
 use crate::segment::{FrameHeaders, SegmentFile};
 
-/// The caches of sealed data hold one frame and one open file for this share of `cache_bytes`: 32 on a node.
-/// Their readers either scan, which needs one frame each, or look up ids at random, which no cache helps. So
-/// only large blocks should reach the limits in bytes, and a scan must not leave them full.
+/// The caches of decoded blocks hold one span for this share of `cache_bytes`: 32 on a node. Only scans read whole spans,
+/// and each needs one. So only large blocks should reach the limits in bytes, and a scan must not leave them full.
 const CACHE_BYTES_PER_FRAME: usize = 4 << 20;
 const MIN_CACHED_FRAME_COUNT: usize = 4;
-/// The cache's charge for an open segment.
-const OPEN_SEGMENT_BYTES: usize = 128 << 10;
 /// A decoded entry takes one operation and up to two tree nodes.
 const DECODED_ENTRY_BYTES: usize =
     size_of::<attestlog_types::Operation>() + 2 * size_of::<attestlog_types::Hash>();
@@ -243,12 +240,16 @@ impl Log {
             maintenance_problems: Mutex::default(),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),
             sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8, 2 * frame_count)),
-            open_segments: Mutex::new(Cache::new(cache_bytes / 8, frame_count)),
+            open_segments: Mutex::new(Cache::new(cache_bytes / 4, frame_count)),
             frame_headers: Mutex::new(Cache::new(cache_bytes / 8, 4 * frame_count)),
-            frame_blocks: Mutex::new(Cache::new(cache_bytes / 8 * 3, frame_count)),
+            frame_blocks: Mutex::new(Cache::new(cache_bytes / 4, frame_count)),
         };
         log.load_fork_height();
         log
+    }
+
+    pub fn set_max_open_segments(&self, count: usize) {
+        self.open_segments.lock().set_max_entry_count(count);
     }
 
     pub fn cache_recent_block(&self, block: &Arc<Block>) {
@@ -305,7 +306,7 @@ impl Log {
     pub fn open_segment(&self, segment: Segment) -> Result<Arc<SegmentFile>> {
         let cluster_id = self.genesis.get_cluster_id();
         let open = || SegmentFile::open(&self.segment_directory, segment.range, OpenMode::Read, cluster_id);
-        get_or_load(&self.open_segments, segment.id, open, |_| OPEN_SEGMENT_BYTES)
+        get_or_load(&self.open_segments, segment.id, open, SegmentFile::estimate_memory_bytes)
     }
 
     /// Replaces segments in the catalog. The caller deletes the files of `removed` afterwards.

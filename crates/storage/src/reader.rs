@@ -1,5 +1,7 @@
 //! Reads of the final log.
 
+mod entries;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -139,12 +141,35 @@ impl LogReader {
         let (header, mut certificate) = self.read_header_and_certificate(height)?;
         let mut descendants = Vec::new();
         while certificate.is_none() && height > 0 {
+            self.append_uncertified_headers(height + 1 + descendants.len() as u64, &mut descendants)?;
             let descendant;
             (descendant, certificate) =
                 self.read_header_and_certificate(height + 1 + descendants.len() as u64)?;
             descendants.push(descendant);
         }
         Ok(FinalityProof { header, descendants, certificate })
+    }
+
+    /// Appends the sealed headers from `height` to just before the end of its span or the next known certificate.
+    /// Reading each alone would cost more than the rest of a receipt.
+    fn append_uncertified_headers(&self, height: u64, headers: &mut Vec<Header>) -> Result<()> {
+        let state = self.log.state.read();
+        let checkpoint_heights = state.checkpoints.iter().map(|checkpoint| checkpoint.header.height);
+        let end_height = checkpoint_heights
+            .filter(|it| *it >= height)
+            .fold(state.chain.get_sealed().header.height, u64::min);
+        let Some(segment) = state.catalog.find_segment(height).filter(|_| height < end_height) else {
+            return Ok(());
+        };
+        drop(state);
+        let read_span = || self.log.read_frame_headers(segment, |range| range.last_height >= height);
+        let Some((_, span)) = self.log.try_segment(segment, read_span)? else { return Ok(()) };
+        let is_uncertified =
+            |header: &&Header| header.height < end_height && span.find_certificate(header.height).is_none();
+        headers.extend(
+            span.headers[span.get_index(height)..span.headers.len() - 1].iter().take_while(is_uncertified),
+        );
+        Ok(())
     }
 
     /// Returns the height of the block that holds `position`, or `None` if the final log ends before it.
@@ -201,6 +226,11 @@ impl LogReader {
                 .min_by_key(|error| self.is_permanent_absence(error))
                 .map_or(Ok(None), Err);
         }
+    }
+
+    /// Lets this many segments stay open, so that scattered reads do not decode their footers again.
+    pub fn set_max_open_segments(&self, count: usize) {
+        self.log.set_max_open_segments(count);
     }
 
     /// Counts the segments that this process has set aside. A change invalidates whatever is cached by height.
@@ -362,7 +392,12 @@ impl LogReader {
             entry.header.height <= state.restored_height && entry.header.timestamp_us <= end_us
         });
         let segments = state.catalog.get_segments_from(|range| range.last_timestamp_us >= start_us).iter();
-        let mut gaps = state.compute_gaps(&self.log.genesis);
+        // Finding the gaps visits every unsealed block, which would be most of the cost of a lookup.
+        let is_sealed = state.catalog.get_ranges().iter().any(|range| {
+            (range.first_height == 1 || range.first_timestamp_us < start_us)
+                && range.last_timestamp_us >= end_us
+        });
+        let mut gaps = if is_sealed { Vec::new() } else { state.compute_gaps(&self.log.genesis) };
         gaps.retain(|(_, times_us)| *times_us.start() < end_us && *times_us.end() >= start_us);
         let gap_height = gaps.first().map(|(first_gap, _)| {
             let heights = gaps.iter().map(|(heights, _)| heights.clone());
@@ -380,15 +415,8 @@ impl LogReader {
 
     fn find_id_in_segment(&self, segment: Segment, id: &TransferId) -> Result<Option<u64>> {
         for position in self.log.open_segment(segment)?.find_candidates(id)? {
-            let Some(header) = self.find_sealed_header(segment, |range| range.end_position > position)?
-            else {
-                continue;
-            };
-            let block = self.log.read_sealed_block(segment, header.height)?;
-            let index = position.saturating_sub(header.first_position) as usize;
-            if block.get_body().get_operations().get(index).is_some_and(|operation| operation.id == *id)
-                && block.get_results()[index].is_outcome()
-            {
+            let entry = self.read_sealed_entry(segment, position)?;
+            if entry.operation.id == *id && entry.result.is_outcome() {
                 return Ok(Some(position));
             }
         }

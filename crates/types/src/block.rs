@@ -9,7 +9,7 @@ use zerocopy::IntoBytes;
 use crate::body_codec::MAX_EXPIRY_RUN_BYTES;
 use crate::encoded_block::{decode_effects, encode_effects, split_results};
 use crate::entry::{EntryRef, skip_effects};
-use crate::entry_tree::compute_entries_root;
+use crate::entry_tree::SubtreeRoots;
 use crate::operation::check_signer_keys;
 use crate::wire::LoggedEntry;
 use crate::{
@@ -50,6 +50,7 @@ pub struct Block {
     results: Vec<ResultCode>,
     effects: Vec<IndexedEffect>,
     entry_tree: OnceLock<EntryTree>,
+    pub(crate) subtree_roots: SubtreeRoots,
 }
 
 /// The part of a new block that does not depend on the state, so it can be hashed while the state tree is.
@@ -115,7 +116,8 @@ impl BlockContents {
         let bytes = Bytes::from(bytes);
         body.bytes = bytes.slice(Header::MAX_ENCODED_BYTES..Header::MAX_ENCODED_BYTES + body.bytes.len());
         let (bytes, hash) = (bytes.slice(start..), header.compute_hash());
-        Block { bytes, header, hash, body, results, effects, entry_tree: entry_tree.into() }
+        let subtree_roots = entry_tree.get_subtree_roots();
+        Block { bytes, header, hash, body, results, effects, entry_tree: entry_tree.into(), subtree_roots }
     }
 }
 
@@ -163,8 +165,8 @@ impl Block {
         if Domain::BODY.hash_bytes(&body.bytes) != header.body_hash {
             return Err(DecodeError::new("the body does not match body_hash"));
         }
-        if compute_entries_root(body.iter_entries(&results, &effects, 0..entry_count)) != header.entries_root
-        {
+        let subtree_roots = SubtreeRoots::compute(body.iter_entries(&results, &effects, 0..entry_count));
+        if subtree_roots.compute_root() != header.entries_root {
             return Err(DecodeError::new("the operations and results do not match entries_root"));
         }
         Ok(Self {
@@ -175,6 +177,7 @@ impl Block {
             results,
             effects,
             entry_tree: OnceLock::new(),
+            subtree_roots,
         })
     }
 
@@ -244,6 +247,14 @@ impl Block {
             timestamp_us,
             entry,
         })
+    }
+
+    /// `position` lies in the block.
+    pub fn get_logged_entry(&self, position: u64) -> LoggedEntry {
+        let Header { height, timestamp_us, first_position, .. } = self.header;
+        let index = (position - first_position) as usize;
+        let entry = self.iter_entry_range(index..index + 1).next().expect("the block holds the position");
+        LoggedEntry { position, height, timestamp_us, entry }
     }
 
     /// `range` holds indexes within the block, not log positions.

@@ -9,6 +9,7 @@ use zerocopy::TryFromBytes;
 pub use crate::body_codec::RunSuffix;
 use crate::body_codec::{encode_run, take_run};
 use crate::entry::EntryRef;
+use crate::entry_tree::SubtreeRoots;
 use crate::{Block, DecodeError, Entry, Header, IndexedEffect, Operation, ResultCode, SignerIndex};
 
 /// The header and the bytes of a [`Block`]. Cloning is cheap.
@@ -17,6 +18,7 @@ pub struct EncodedBlock {
     header: Header,
     bytes: Bytes,
     body_length: usize,
+    subtree_roots: SubtreeRoots,
 }
 
 /// One envelope of a block, or its expiries, with a result for each operation.
@@ -47,7 +49,12 @@ impl EnvelopeEntries<'_> {
 impl From<&Block> for EncodedBlock {
     fn from(block: &Block) -> Self {
         let body_length = block.get_body().as_bytes().len();
-        Self { header: *block.get_header(), bytes: block.as_bytes().clone(), body_length }
+        Self {
+            header: *block.get_header(),
+            bytes: block.as_bytes().clone(),
+            body_length,
+            subtree_roots: block.subtree_roots.clone(),
+        }
     }
 }
 
@@ -58,6 +65,10 @@ impl EncodedBlock {
 
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    pub fn get_subtree_roots(&self) -> &SubtreeRoots {
+        &self.subtree_roots
     }
 
     /// Decodes one envelope at a time, so that `visit` finds its operations in the processor's cache.

@@ -3,12 +3,45 @@
 //! An unpaired last node moves up a level unchanged. The header's `entry_count` fixes the shape.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use zerocopy::IntoBytes;
 
 use crate::entry::{AsEntryRef, LeafHasher};
 use crate::hash::VectorWidth;
 use crate::{Domain, Entry, Hash};
+
+const SUBTREE_HEIGHT: usize = 9;
+/// The entries under each of [`SubtreeRoots`] but the last.
+pub const SUBTREE_ENTRIES: usize = 1 << SUBTREE_HEIGHT;
+
+/// One level of an entry tree. It proves any range of whole subtrees without the entries. Cloning is cheap.
+#[derive(Clone)]
+pub struct SubtreeRoots(Arc<[Hash]>);
+
+impl SubtreeRoots {
+    pub(crate) fn compute(mut entries: impl Iterator<Item = impl AsEntryRef>) -> Self {
+        // A group stays in the L1 and L2 caches, and is reduced only while its levels fill the widest vectors.
+        const GROUP_ENTRIES: usize = 1024;
+        const GROUP_HEIGHT: usize = 6;
+        let mut level = Vec::new();
+        while let leaves = hash_leaves(entries.by_ref().take(GROUP_ENTRIES))
+            && !leaves.is_empty()
+        {
+            level.extend(compute_subtree_roots(leaves, GROUP_HEIGHT));
+        }
+        Self(compute_subtree_roots(level, SUBTREE_HEIGHT - GROUP_HEIGHT).into())
+    }
+
+    pub(crate) fn compute_root(&self) -> Hash {
+        self.build_tree().get_root()
+    }
+
+    /// Returns the upper levels of the entry tree, whose leaves are the subtrees.
+    pub fn build_tree(&self) -> EntryTree {
+        EntryTree::from_hashes(self.0.to_vec())
+    }
+}
 
 /// Every level of the tree, leaves first.
 #[derive(Debug, Clone)]
@@ -33,6 +66,10 @@ impl EntryTree {
     /// Returns the root, which is zero without entries.
     pub fn get_root(&self) -> Hash {
         self.levels.last().and_then(|level| level.first()).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn get_subtree_roots(&self) -> SubtreeRoots {
+        SubtreeRoots(self.levels[SUBTREE_HEIGHT.min(self.levels.len() - 1)][..].into())
     }
 
     /// Returns the siblings of the non-empty `range`: for each level the left one, then the right one.
@@ -69,7 +106,7 @@ pub(crate) fn prove_within_subtrees(
 
 /// Returns the level of the tree that is `height` levels above the leaves.
 pub(crate) fn compute_subtree_roots(leaves: Vec<Hash>, height: usize) -> Vec<Hash> {
-    (0..height).fold(leaves, |level, _| hash_level(&level))
+    (0..height).fold(leaves, |level, _| if level.len() > 1 { hash_level(&level) } else { level })
 }
 
 fn append_siblings(level: &[Hash], ranges: &[Range<usize>], proof: &mut Vec<Hash>) {
@@ -96,12 +133,8 @@ fn map_to_parents(ranges: &mut Vec<Range<usize>>) {
 }
 
 /// Computes the root without keeping the tree.
-pub fn compute_entries_root(mut entries: impl Iterator<Item = impl AsEntryRef>) -> Hash {
-    // A power of two, so that each group is a subtree; small enough to stay in the L1 and L2 caches.
-    const SUBTREE_SIZE: usize = 1024;
-    let subtree_roots =
-        std::iter::from_fn(|| reduce_to_root(hash_leaves(entries.by_ref().take(SUBTREE_SIZE))));
-    reduce_to_root(subtree_roots.collect()).unwrap_or_default()
+pub fn compute_entries_root(entries: impl Iterator<Item = impl AsEntryRef>) -> Hash {
+    SubtreeRoots::compute(entries).compute_root()
 }
 
 /// Returns the root that `proof` gives for `entries`, which lie at `ranges` of a block of `entry_count`
@@ -126,6 +159,7 @@ struct PartialLevel {
 pub(crate) struct PartialTree {
     /// The levels below the root.
     levels: Vec<PartialLevel>,
+    pub(crate) root: Hash,
 }
 
 impl PartialTree {
@@ -137,10 +171,10 @@ impl PartialTree {
         proof: &[Hash],
     ) -> Option<Self> {
         let mut levels = Vec::new();
-        fold_ranges(entries, ranges, entry_count, proof, |runs, nodes| {
+        let root = fold_ranges(entries, ranges, entry_count, proof, |runs, nodes| {
             levels.push(PartialLevel { runs: runs.to_vec(), nodes: nodes.to_vec() })
         })?;
-        Some(Self { levels })
+        Some(Self { levels, root })
     }
 
     /// Returns the proof of the entry at `index` of the block, which must lie in one of the ranges.
@@ -152,16 +186,21 @@ impl PartialTree {
             .collect()
     }
 
-    /// Equals [`EntryTree::prove_ranges`], for `ranges` within those that built this tree.
-    pub(crate) fn prove_ranges(&self, mut ranges: Vec<Range<usize>>) -> Vec<Hash> {
+    /// Equals [`EntryTree::prove_ranges`], for `ranges` within those that built `trees`. These are at least one, of the
+    /// same block, and ascend.
+    pub(crate) fn prove_ranges(trees: &[Self], mut ranges: Vec<Range<usize>>) -> Vec<Hash> {
         let mut proof = Vec::new();
-        for level in &self.levels {
+        for depth in 0..trees[0].levels.len() {
+            let find_sibling = |index: usize| {
+                let tree_count = trees.partition_point(|tree| tree.levels[depth].runs[0].0 <= index);
+                trees[tree_count - 1].levels[depth].find_sibling(index)
+            };
             for range in &ranges {
                 let edges = [
                     (range.start % 2 == 1).then_some(range.start),
                     (range.end % 2 == 1).then(|| range.end - 1),
                 ];
-                proof.extend(edges.into_iter().flatten().filter_map(|index| level.find_sibling(index)));
+                proof.extend(edges.into_iter().flatten().filter_map(find_sibling));
             }
             map_to_parents(&mut ranges);
         }
@@ -234,11 +273,4 @@ fn hash_level(level: &[Hash]) -> Vec<Hash> {
     VectorWidth::detect().hash_contiguous::<64>(&Domain::ENTRY_NODE, pairs.as_bytes(), &mut parents);
     parents.extend(unpaired);
     parents
-}
-
-fn reduce_to_root(mut level: Vec<Hash>) -> Option<Hash> {
-    while level.len() > 1 {
-        level = hash_level(&level);
-    }
-    level.pop()
 }

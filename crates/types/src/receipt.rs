@@ -64,6 +64,13 @@ pub struct BlockReceipt {
     pub proof: Vec<Hash>,
 }
 
+/// Consecutive entries of one block, with their Merkle proof.
+pub struct BlockPart<'a> {
+    pub first_index: usize,
+    pub entries: &'a [Entry],
+    pub proof: &'a [Hash],
+}
+
 impl From<RangeReceipt> for BlockReceipt {
     fn from(RangeReceipt { finality, first_index, entries, proof }: RangeReceipt) -> Self {
         let indexes = (0..entries.len() as u32).map(|offset| first_index.saturating_add(offset)).collect();
@@ -77,6 +84,30 @@ impl BlockReceipt {
         let ranges = collect_ranges(&indexes);
         let entries = ranges.iter().flat_map(|range| block.iter_entry_range(range.clone())).collect();
         Self { finality, indexes, entries, proof: block.get_entry_tree().prove_ranges(ranges) }
+    }
+
+    /// Like [`Self::new`], from ascending and disjoint `parts` of the block. Returns `None` if `indexes` is empty, if
+    /// the parts lack one of them, or if a part does not match the header.
+    pub fn from_parts(parts: &[BlockPart], indexes: Vec<u32>, finality: FinalityProof) -> Option<Self> {
+        let Header { entry_count, entries_root, .. } = finality.header;
+        let build_tree = |part: &BlockPart| {
+            let range = part.first_index..part.first_index + part.entries.len();
+            PartialTree::build(part.entries, vec![range], entry_count, part.proof)
+                .filter(|tree| tree.root == entries_root)
+        };
+        let find_entry = |&index: &u32| {
+            let part = parts[..parts.partition_point(|part| part.first_index <= index as usize)].last()?;
+            part.entries.get(index as usize - part.first_index).copied()
+        };
+        let trees = parts.iter().map(build_tree).collect::<Option<Vec<_>>>()?;
+        let entries =
+            indexes.iter().map(find_entry).collect::<Option<Vec<_>>>().filter(|it| !it.is_empty())?;
+        Some(Self {
+            finality,
+            entries,
+            proof: PartialTree::prove_ranges(&trees, collect_ranges(&indexes)),
+            indexes,
+        })
     }
 
     /// Returns the log position of `entries[index]`. Panics if `indexes` has no such element.
@@ -131,7 +162,7 @@ impl BlockReceipt {
             return Some(self.clone());
         }
         let indexes = Vec::from_iter(selection.iter().map(|index| self.indexes[*index]));
-        let proof = self.create_splitter()?.tree.prove_ranges(collect_ranges(&indexes));
+        let proof = PartialTree::prove_ranges(&[self.create_splitter()?.tree], collect_ranges(&indexes));
         let entries = selection.iter().map(|index| self.entries[*index]).collect();
         Some(Self { finality: self.finality.clone(), indexes, entries, proof })
     }
@@ -250,7 +281,7 @@ mod tests {
         let tree = EntryTree::build((0..13).map(create_entry));
         let prove_indexes = |indexes: Vec<u32>| BlockReceipt {
             finality: FinalityProof {
-                header: Header { entry_count: 13, ..*genesis.get_header() },
+                header: Header { entry_count: 13, entries_root: tree.get_root(), ..*genesis.get_header() },
                 ..FinalityProof::new_genesis(&genesis)
             },
             entries: indexes.iter().copied().map(create_entry).collect(),
@@ -261,6 +292,15 @@ mod tests {
         for bits in 1..1 << receipt.entries.len() {
             let selection = Vec::from_iter((0..receipt.entries.len()).filter(|index| bits & 1 << index != 0));
             let expected = prove_indexes(selection.iter().map(|index| receipt.indexes[*index]).collect());
+            let ranges = [vec![1, 2], vec![3, 4, 5], vec![8], vec![10], vec![11, 12]].map(prove_indexes);
+            let parts = ranges.each_ref().map(|range| BlockPart {
+                first_index: range.indexes[0] as usize,
+                entries: &range.entries,
+                proof: &range.proof,
+            });
+            let merged =
+                BlockReceipt::from_parts(&parts, expected.indexes.clone(), expected.finality.clone());
+            assert_eq!(merged.as_ref(), Some(&expected), "selection {selection:?}");
             assert_eq!(receipt.select_entries(&selection), Some(expected), "selection {selection:?}");
         }
     }

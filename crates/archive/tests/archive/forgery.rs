@@ -51,7 +51,7 @@ impl ParsedObject {
     /// Makes every item of the first index page name the object's first entry.
     fn falsify_index(&mut self) {
         let (offset, length, _) = self.contents.4[0].2;
-        self.sections[offset as usize..][..length as usize].chunks_mut(7).for_each(|item| item[..3].fill(0));
+        self.sections[offset as usize..][..length as usize].chunks_mut(5).for_each(|item| item[..3].fill(0));
     }
 }
 

@@ -44,6 +44,7 @@ pub fn measure_history(path: &Path, shape: Shape, seconds: u64) -> Result<()> {
     let start = Instant::now();
     let store = open()?;
     println!("start-up: {:.0?}", start.elapsed());
+    store.reader.set_max_open_segments(512);
     measure_lookups(&store.reader, outcomes)?;
     for pass in ["first", "second"] {
         let (elapsed, cpu_ns) = read_in_parallel(&open_archive(path, cluster.genesis.clone())?)?;
@@ -83,7 +84,7 @@ fn write_log(
 
 fn measure_lookups(reader: &LogReader, mut outcomes: Vec<(TransferId, u64)>) -> Result<()> {
     outcomes.shuffle(&mut rand::rng());
-    let (mut found_times, mut absent_times) = (Vec::new(), Vec::new());
+    let [mut found_times, mut absent_times, mut entry_times, mut receipt_times] = [const { Vec::new() }; 4];
     for (id, position) in outcomes.into_iter().take(LOOKUP_COUNT) {
         let absent_id = TransferId::new(id.get_time_ms(), rand::random());
         for (id, expected, times) in
@@ -93,9 +94,21 @@ fn measure_lookups(reader: &LogReader, mut outcomes: Vec<(TransferId, u64)>) -> 
             ensure!(reader.find_id(&id)? == expected, "id {id} is not at {expected:?}");
             times.push(start.elapsed());
         }
+        let (start, mut entries) = (Instant::now(), Vec::new());
+        reader.read_entries(&[position], &mut entries)?;
+        entry_times.push(start.elapsed());
+        let start = Instant::now();
+        let receipt = reader.read_framed_receipt(&[0], &reader.read_finality_proof(entries[0].height)?)?;
+        receipt_times.push(start.elapsed());
+        ensure!(
+            receipt.is_some_and(|receipt| receipt.entries[0].operation.id == id),
+            "no receipt for id {id}"
+        );
     }
     println!("lookup of a logged id: {}", format_percentiles(found_times));
     println!("lookup of an absent id: {}", format_percentiles(absent_times));
+    println!("entry by position: {}", format_percentiles(entry_times));
+    println!("receipt by position: {}", format_percentiles(receipt_times));
     Ok(())
 }
 

@@ -7,29 +7,43 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::FrameHeaders;
-use super::bodies::{decode_bodies, decode_each_body};
+use super::entry_frame::EncodedFrame;
 use super::id_index::IdIndex;
+use super::spans::Span;
+use super::version_1;
 use crate::catalog::{HeldRange, coalesce_ranges};
 use crate::container::{ContainerReader, ContainerWriter, Footer, Section};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OpenMode};
 use crate::manifest::CertifiedHeader;
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Frame {
-    pub range: HeldRange,
-    pub headers: Section,
-    pub bodies: Section,
-}
+/// Release 0.3.0 accepts version 2 for any file, and would take this layout for damage.
+const VERSION: u32 = 3;
+/// How many pages of the id index [`SectionCursor`] reads at once.
+const PAGES_PER_READ: usize = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct SegmentFooter {
-    pub frames: Vec<Frame>,
+    pub spans: Vec<Span>,
     pub id_index: IdIndex<Section>,
 }
 
 impl Footer for SegmentFooter {
     const MAGIC: [u8; 8] = *b"ATLGSEGM";
+    const MAX_VERSION: u32 = VERSION;
+
+    fn decode_version(bytes: &[u8], version: u32) -> std::io::Result<Self> {
+        if version == version_1::VERSION {
+            return version_1::decode_footer(bytes);
+        }
+        Some(borsh::from_slice::<Self>(bytes)?)
+            .filter(|footer| footer.spans.iter().all(Span::has_valid_frames))
+            .ok_or_else(|| std::io::Error::other("the frames of a span do not match its positions"))
+    }
+
+    fn get_version(&self) -> u32 {
+        VERSION
+    }
 }
 
 pub(crate) struct SegmentFile {
@@ -56,8 +70,8 @@ impl SegmentFile {
     ) -> Result<Self> {
         let opened = ContainerReader::open(directory, name, mode, cluster_id);
         let (reader, footer): (_, SegmentFooter) = opened.map_err(name_heights(range))?;
-        if footer.frames.iter().any(|frame| frame.range.last_height > range.last_height)
-            || coalesce_ranges(footer.frames.iter().map(|frame| frame.range)) != [range]
+        if footer.spans.iter().any(|frame| frame.range.last_height > range.last_height)
+            || coalesce_ranges(footer.spans.iter().map(|frame| frame.range)) != [range]
         {
             return Err(name_heights(range)(
                 reader.create_damage_error("the content does not match the file name"),
@@ -67,17 +81,17 @@ impl SegmentFile {
     }
 
     pub fn get_frame_count(&self) -> usize {
-        self.footer.frames.len()
+        self.footer.spans.len()
     }
 
     pub fn get_frame_range(&self, frame_index: usize) -> HeldRange {
-        self.footer.frames[frame_index].range
+        self.footer.spans[frame_index].range
     }
 
     /// Returns the index of the first frame whose range satisfies the monotonic `predicate`, which
     /// the segment's own range satisfies.
     pub fn find_frame(&self, predicate: impl Fn(&HeldRange) -> bool) -> usize {
-        self.footer.frames.partition_point(|frame| !predicate(&frame.range)).min(self.get_frame_count() - 1)
+        self.footer.spans.partition_point(|frame| !predicate(&frame.range)).min(self.get_frame_count() - 1)
     }
 
     pub fn find_last_certified_header(&self) -> Result<Option<CertifiedHeader>> {
@@ -97,7 +111,7 @@ impl SegmentFile {
     }
 
     pub fn read_headers(&self, frame_index: usize) -> Result<FrameHeaders> {
-        let frame = &self.footer.frames[frame_index];
+        let frame = &self.footer.spans[frame_index];
         self.decode_section(frame.range, frame.headers, |section| {
             let decoded = FrameHeaders::decode(section)?;
             let heights = decoded.headers.iter().map(|header| header.height);
@@ -112,8 +126,38 @@ impl SegmentFile {
 
     /// Returns the bytes of each block of the frame.
     pub fn read_bodies(&self, frame_index: usize, headers: &FrameHeaders) -> Result<Vec<Bytes>> {
-        let frame = &self.footer.frames[frame_index];
-        self.decode_section(frame.range, frame.bodies, |section| decode_bodies(section, &headers.headers))
+        let frame = &self.footer.spans[frame_index];
+        let sections = self.reader.read_sections(&Vec::from_iter(frame.iter_body_sections()));
+        let sections = sections.map_err(name_heights(frame.range))?;
+        (frame.decode_blocks(self.reader.version, &sections, &headers.headers))
+            .and_then(|blocks| blocks.into_iter().collect())
+            .map_err(|error| self.create_damage_error(frame.range, error))
+    }
+
+    /// Returns the frame that holds `position`, which lies in the segment, or `None` in a segment of version 1.
+    pub fn read_entry_frame(&self, position: u64) -> Result<Option<EncodedFrame>> {
+        let span = self.find_span(position);
+        let Some(index) = span.find_frame(position) else { return Ok(None) };
+        let bytes = self.reader.read_section(span.frames[index].section).map_err(name_heights(span.range))?;
+        let frame = EncodedFrame::parse(bytes.into(), span.get_frame_positions(index));
+        frame.map(Some).map_err(|error| self.create_damage_error(span.range, error))
+    }
+
+    /// Returns the error for the frame of `position`, which matches its checksum but is invalid.
+    pub fn create_frame_error(&self, position: u64, reason: std::io::Error) -> StorageError {
+        self.create_damage_error(self.find_span(position).range, reason)
+    }
+
+    fn find_span(&self, position: u64) -> &Span {
+        &self.footer.spans[self.find_frame(|range| range.end_position > position)]
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let spans = &self.footer.spans;
+        let page_count = self.footer.id_index.get_sections().count();
+        size_of_val(&spans[..])
+            + spans.iter().map(|span| size_of_val(&span.frames[..])).sum::<usize>()
+            + page_count * size_of::<(u64, Section)>()
     }
 
     /// Checks the bytes of the block at `height` against its header.
@@ -124,26 +168,31 @@ impl SegmentFile {
 
     /// Returns the log positions of the entries that may have `id`.
     pub fn find_candidates(&self, id: &TransferId) -> Result<impl Iterator<Item = u64>> {
-        let offsets =
-            self.footer.id_index.find_candidates(id.as_bytes(), |page| self.reader.read_section(page));
-        Ok(offsets
-            .map_err(name_heights(self.range))?
-            .into_iter()
-            .map(|offset| self.range.first_position + offset))
+        let (index, read_page) = (&self.footer.id_index, |page| self.reader.read_section(page));
+        let offsets = match self.reader.version {
+            version_1::VERSION => {
+                index.find_items::<{ version_1::INDEX_ITEM_BYTES }, _, _>(id.as_bytes(), read_page)
+            }
+            _ => index.find_candidates(id.as_bytes(), read_page),
+        };
+        let HeldRange { first_position, end_position, .. } = self.range;
+        let offsets = offsets.map_err(name_heights(self.range))?.into_iter();
+        Ok(offsets.filter(move |it| *it < end_position - first_position).map(move |it| first_position + it))
     }
 
     /// Returns the first height whose block or certificate is changed in the frame of exactly `heights`.
     /// Returns `None` if there is no such frame, or if it no longer decompresses.
     pub fn find_changed_height(&self, heights: RangeInclusive<u64>) -> Option<u64> {
-        let frame_index = self.footer.frames.iter().position(|frame| frame.range.get_heights() == heights)?;
-        let frame = &self.footer.frames[frame_index];
+        let frame_index = self.footer.spans.iter().position(|frame| frame.range.get_heights() == heights)?;
+        let frame = &self.footer.spans[frame_index];
         let Ok(FrameHeaders { headers, .. }) = self.read_headers(frame_index) else {
             let changed = self.reader.read_unverified_section(frame.headers).ok()?;
             let original = FrameHeaders::decode(&frame.headers.restore_content(&changed)?).ok()?;
             return original.find_difference(&FrameHeaders::decode(&changed).ok()?);
         };
-        let bodies = self.reader.read_unverified_section(frame.bodies).ok()?;
-        let mut blocks = decode_each_body(&bodies, &headers).ok()?.into_iter();
+        let read_section = |section| self.reader.read_unverified_section(section).ok().map(Bytes::from);
+        let sections = frame.iter_body_sections().map(read_section).collect::<Option<Vec<_>>>()?;
+        let mut blocks = frame.decode_blocks(self.reader.version, &sections, &headers).ok()?.into_iter();
         let index = blocks.position(|bytes| !bytes.is_ok_and(|bytes| Block::decode(bytes).is_ok()))?;
         Some(headers[index].height)
     }
@@ -155,14 +204,18 @@ impl SegmentFile {
         decode: impl FnOnce(&[u8]) -> std::io::Result<T>,
     ) -> Result<T> {
         let bytes = self.reader.read_section(section).map_err(name_heights(range))?;
-        decode(&bytes).map_err(|error| name_heights(range)(self.reader.create_damage_error(error)))
+        decode(&bytes).map_err(|error| self.create_damage_error(range, error))
+    }
+
+    fn create_damage_error(&self, range: HeldRange, reason: std::io::Error) -> StorageError {
+        name_heights(range)(self.reader.create_damage_error(reason))
     }
 }
 
-/// Verifies a segment's checksums one section at a time, and can copy the file on the way.
+/// Verifies a segment's checksums a few sections at a time, and can copy the file on the way.
 pub(crate) struct SectionCursor {
     file: SegmentFile,
-    sections: std::vec::IntoIter<(HeldRange, Section)>,
+    sections: std::vec::IntoIter<(HeldRange, Vec<Section>)>,
     copy: Option<ContainerWriter>,
 }
 
@@ -175,28 +228,29 @@ impl SectionCursor {
         copy_directory: Option<&Directory>,
     ) -> Result<Self> {
         let file = SegmentFile::open(directory, range, OpenMode::ReadDirect, cluster_id)?;
-        let frames = file.footer.frames.iter();
-        let sections: Vec<_> = frames
-            .flat_map(|frame| [(frame.range, frame.headers), (frame.range, frame.bodies)])
-            .chain(file.footer.id_index.get_sections().map(|section| (range, section)))
+        let list_sections =
+            |span: &Span| Vec::from_iter([span.headers].into_iter().chain(span.iter_body_sections()));
+        let pages = Vec::from_iter(file.footer.id_index.get_sections());
+        let sections: Vec<_> = (file.footer.spans.iter().map(|span| (span.range, list_sections(span))))
+            .chain(pages.chunks(PAGES_PER_READ).map(|pages| (range, pages.to_vec())))
             .collect();
         let copy = copy_directory.map(|directory| ContainerWriter::create(directory, "copy", cluster_id));
         Ok(Self { file, sections: sections.into_iter(), copy: copy.transpose()? })
     }
 
-    /// Processes one section and returns its length. At the end, commits the copy and returns `None`.
+    /// Processes one span or some pages, and returns their length. At the end, commits the copy and returns `None`.
     pub fn advance(&mut self) -> Result<Option<u64>> {
-        let Some((range, section)) = self.sections.next() else {
+        let Some((range, sections)) = self.sections.next() else {
             if let Some(copy) = self.copy.take() {
-                copy.commit(&self.file.range.format_file_name(), &self.file.footer)?;
+                copy.commit_copy(&self.file.range.format_file_name(), &self.file.reader)?;
             }
             return Ok(None);
         };
-        let bytes = self.file.reader.read_section(section).map_err(name_heights(range))?;
+        let sections = self.file.reader.read_sections(&sections).map_err(name_heights(range))?;
         if let Some(copy) = &mut self.copy {
-            copy.append_section(&bytes)?;
+            sections.iter().try_for_each(|bytes| copy.append_section(bytes).map(drop))?;
         }
-        Ok(Some(section.length.into()))
+        Ok(Some(sections.iter().map(|bytes| bytes.len() as u64).sum()))
     }
 
     pub fn run_to_end(mut self) -> Result<()> {

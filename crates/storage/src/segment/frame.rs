@@ -1,5 +1,4 @@
-//! A frame is the unit of compression. Its headers and certificates form a section of their own,
-//! so that a finality proof decompresses no bodies.
+//! The headers and certificates of a span. They form a section of their own, so that a finality proof reads no entries.
 
 use std::cell::RefCell;
 use std::io;
@@ -7,16 +6,10 @@ use std::io;
 use attestlog_types::{Certificate, Hash, Header, HeaderOptions};
 use borsh::{BorshDeserialize, BorshSerialize};
 use zstd::bulk::{Compressor, Decompressor};
-use zstd::zstd_safe::{CParameter, ParamSwitch};
 
 use crate::container::encode_value;
 
 const COMPRESSION_LEVEL: i32 = 1;
-/// A column gains from entropy coding and from long runs, but not from short matches. This level looks for a
-/// match at every 64th byte only. See `journal/local-cluster.md`.
-const RUN_COLUMN_COMPRESSION_LEVEL: i32 = -64;
-/// A column without long runs is smaller and faster with entropy coding alone.
-const ENTROPY_COLUMN_COMPRESSION_LEVEL: i32 = -(1 << 17);
 /// The limit on `StorageConfig::frame_bytes`. One more block may follow it.
 pub(super) const MAX_FRAME_BYTES: usize = 8 << 20;
 /// Far above the headers and certificates of a frame at the default size, with 2,048 verifiers.
@@ -25,43 +18,12 @@ const MAX_HEADER_SECTION_BYTES: usize = 256 << 20;
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
-    static COLUMN_COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(create_column_compressor().expect("the compression parameters are valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-fn create_column_compressor() -> io::Result<Compressor<'static>> {
-    let mut compressor = Compressor::new(RUN_COLUMN_COMPRESSION_LEVEL)?;
-    // Negative levels turn entropy coding off by default.
-    compressor.set_parameter(CParameter::LiteralCompressionMode(ParamSwitch::Enable))?;
-    Ok(compressor)
-}
-
-fn run_compressor(compressor: &mut Compressor, bytes: &[u8]) -> Vec<u8> {
-    compressor.compress(bytes).expect("zstd sizes its output for the worst case")
-}
-
 pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|compressor| run_compressor(compressor, bytes))
-}
-
-pub(super) fn compress_column(column: &[u8]) -> Vec<u8> {
-    let level =
-        if has_long_runs(column) { RUN_COLUMN_COMPRESSION_LEVEL } else { ENTROPY_COLUMN_COMPRESSION_LEVEL };
-    COLUMN_COMPRESSOR.with_borrow_mut(|compressor| {
-        compressor
-            .set_parameter(CParameter::CompressionLevel(level))
-            .expect("the compression level is valid");
-        run_compressor(compressor, column)
-    })
-}
-
-/// Returns whether at least a third of a sample of 8-byte words each repeat one byte.
-fn has_long_runs(column: &[u8]) -> bool {
-    const SAMPLE_COUNT: usize = 64;
-    let words = column.as_chunks::<8>().0;
-    let samples = words.iter().step_by(words.len() / SAMPLE_COUNT + 1);
-    samples.len() <= 3 * samples.filter(|word| **word == [word[0]; 8]).count()
+    let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes));
+    compressed.expect("zstd sizes its output for the worst case")
 }
 
 /// `max_length` bounds the memory that a forged frame can claim.

@@ -1,12 +1,12 @@
-//! A segment's index from transfer id to entry: 7 bytes an id, one page read for a lookup.
+//! A segment's index from transfer id to entry: 5 bytes an id, one page read for a lookup.
 //!
-//! An item is 32 bits of a keyed hash of the id and the entry's 24-bit offset in the segment. Items
-//! are sorted by hash. The hash is too short to prove a match, so the caller checks the entry.
+//! Items are sorted by 32 bits of a keyed hash of the id, which select the page. An item is the entry's 24-bit offset in
+//! the segment and the lower 16 bits of that hash. One lookup in 64 matches another id, so the caller checks the entry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip::SipHasher13;
 
-const ITEM_BYTES: usize = 7;
+const ITEM_BYTES: usize = 5;
 const OFFSET_BITS: u32 = 24;
 const ITEMS_PER_PAGE: usize = 1024;
 /// The most entries that a segment can hold.
@@ -81,12 +81,21 @@ impl<S: Copy> IdIndex<S> {
         id: &[u8; 16],
         read_page: impl Fn(S) -> Result<P, E>,
     ) -> Result<Vec<u64>, E> {
+        self.find_items::<ITEM_BYTES, P, E>(id, read_page)
+    }
+
+    /// Like [`Self::find_candidates`], for items of `N` bytes.
+    pub(super) fn find_items<const N: usize, P: AsRef<[u8]>, E>(
+        &self,
+        id: &[u8; 16],
+        read_page: impl Fn(S) -> Result<P, E>,
+    ) -> Result<Vec<u64>, E> {
         let hash = hash_id(self.key, id);
         let first_page = self.pages.partition_point(|page| page.last_hash < hash);
         let mut entry_offsets = Vec::new();
         for page in self.pages[first_page..].iter().take_while(|page| page.first_hash <= hash) {
-            for item in read_page(page.section)?.as_ref().as_chunks::<ITEM_BYTES>().0 {
-                if item[3..] == hash.to_le_bytes() {
+            for item in read_page(page.section)?.as_ref().as_chunks::<N>().0 {
+                if item[3..] == hash.to_le_bytes()[..N - 3] {
                     entry_offsets.push(u32::from_le_bytes([item[0], item[1], item[2], 0]).into());
                 }
             }

@@ -1,13 +1,14 @@
-//! Segments: immutable files of consecutive final blocks, compressed in frames, with an id index.
+//! Segments: immutable files of consecutive final blocks, in frames that a position addresses, with an id index.
 
-mod bodies;
-mod columns;
+mod bit_planes;
 pub(crate) mod entry_frame;
 pub(crate) mod envelopes;
 mod file;
 pub(crate) mod frame;
 pub(crate) mod id_index;
 pub(crate) mod object_limits;
+mod spans;
+mod version_1;
 pub(crate) mod writer;
 
 pub(crate) use file::{SectionCursor, SegmentFile};

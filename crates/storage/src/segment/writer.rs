@@ -5,10 +5,10 @@ use std::sync::Arc;
 use attestlog_types::{Certificate, EncodedBlock, Header, MAX_BLOCK_ENTRIES};
 
 use super::FrameHeaders;
-use super::bodies::BodyEncoder;
-use super::file::{Frame, SegmentFooter};
+use super::file::SegmentFooter;
 use super::frame::MAX_FRAME_BYTES;
 use super::id_index::{IdIndexBuilder, MAX_ENTRY_COUNT};
+use super::spans::{FrameSection, Span, SpanEncoder};
 use crate::catalog::HeldRange;
 use crate::config::StorageConfig;
 use crate::container::ContainerWriter;
@@ -81,9 +81,9 @@ impl SegmentWriter {
         Ok(SegmentBuilder {
             file: ContainerWriter::create(&self.directory, self.temporary_stem, first.cluster_id)?,
             range: HeldRange::from_header(first),
-            frames: Vec::new(),
+            spans: Vec::new(),
             id_index: IdIndexBuilder::new(self.config.seed),
-            body_encoder: BodyEncoder::default(),
+            span_encoder: SpanEncoder::default(),
             blocks: Vec::new(),
             block_bytes: 0,
             certificates: Vec::new(),
@@ -97,10 +97,10 @@ impl SegmentWriter {
 struct SegmentBuilder {
     file: ContainerWriter,
     range: HeldRange,
-    frames: Vec<Frame>,
+    spans: Vec<Span>,
     id_index: IdIndexBuilder,
-    body_encoder: BodyEncoder,
-    /// The open frame. It is closed only when another block arrives, so it holds the last block.
+    span_encoder: SpanEncoder,
+    /// The open span. It is closed only when another block arrives, so it holds the last block.
     blocks: Vec<EncodedBlock>,
     block_bytes: usize,
     certificates: Vec<Certificate>,
@@ -126,7 +126,7 @@ impl SegmentBuilder {
                 self.certify_object_end(&parent);
             }
             if self.block_bytes >= config.frame_bytes.min(MAX_FRAME_BYTES) {
-                self.write_frame()?;
+                self.write_span()?;
             }
         }
         if let Some(certificate) = certificate {
@@ -158,14 +158,14 @@ impl SegmentBuilder {
         }
     }
 
-    fn write_frame(&mut self) -> Result<()> {
+    fn write_span(&mut self) -> Result<()> {
         let blocks = std::mem::take(&mut self.blocks);
         let mut range = HeldRange::from_header(blocks[0].get_header());
         range.extend_to(&self.range);
         let headers = Vec::from_iter(blocks.iter().map(|block| *block.get_header()));
-        let headers = self.file.append_section(&FrameHeaders::encode(&headers, &self.certificates))?;
+        let header_section = self.file.append_section(&FrameHeaders::encode(&headers, &self.certificates))?;
         let mut entry_offset = range.first_position - self.range.first_position;
-        let bodies = self.body_encoder.encode_bodies(&blocks, |envelope| {
+        let envelopes = self.span_encoder.encode_blocks(&blocks, &headers, |envelope| {
             for (operation, result) in envelope.operations.iter().zip(envelope.results) {
                 if result.is_outcome() {
                     self.id_index.add_id(operation.id.as_bytes(), entry_offset);
@@ -173,8 +173,13 @@ impl SegmentBuilder {
                 entry_offset += 1;
             }
         });
-        let bodies = self.file.append_section(&bodies.map_err(create_seal_error)?)?;
-        self.frames.push(Frame { range, headers, bodies });
+        let envelopes = self.file.append_section(&envelopes.map_err(create_seal_error)?)?;
+        let mut frames = Vec::new();
+        for (end_position, bytes) in self.span_encoder.iter_frames() {
+            let end_offset = (end_position - range.first_position) as u32;
+            frames.push(FrameSection { end_offset, section: self.file.append_section(bytes)? });
+        }
+        self.spans.push(Span { range, headers: header_section, envelopes, frames });
         self.certificates.clear();
         self.block_bytes = 0;
         Ok(())
@@ -184,9 +189,9 @@ impl SegmentBuilder {
         let first_open_height = self.blocks[0].get_header().height;
         self.certificates
             .extend(self.skipped_certificate.take().filter(|last| last.vote.height >= first_open_height));
-        self.write_frame()?;
+        self.write_span()?;
         let id_index = self.id_index.write_pages(|page| self.file.append_section(page))?;
-        self.file.commit(&self.range.format_file_name(), &SegmentFooter { frames: self.frames, id_index })?;
+        self.file.commit(&self.range.format_file_name(), &SegmentFooter { spans: self.spans, id_index })?;
         Ok(self.range)
     }
 }

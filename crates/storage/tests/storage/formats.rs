@@ -9,6 +9,9 @@ use attestlog_types::record::{DiskCondition, Record};
 
 use crate::fixture::*;
 
+/// The directory's segment in version 3.
+const FRAMED_SEGMENT_NAME: &str = "version-3.segment";
+
 fn get_vector_path(path: &Path) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/vectors").join(path.file_name().unwrap())
 }
@@ -39,15 +42,15 @@ fn create_disk() -> Disk {
 fn written_files_equal_the_vectors() {
     let disk = create_disk();
     for path in disk.list_files("") {
+        let is_segment = path.extension() == Some("segment".as_ref());
         if std::env::var_os("WRITE_VECTORS").is_some() {
-            std::fs::write(get_vector_path(&path), disk.read_file(&path)).unwrap();
+            let vector_path =
+                get_vector_path(if is_segment { Path::new(FRAMED_SEGMENT_NAME) } else { &path });
+            std::fs::write(vector_path, disk.read_file(&path)).unwrap();
         }
         // Another version of zstd may compress differently, so a segment is pinned by reading it.
         let expected = std::fs::read(get_vector_path(&path)).unwrap();
-        assert!(
-            path.extension() == Some("segment".as_ref()) || disk.read_file(&path) == expected,
-            "{path:?}"
-        );
+        assert!(is_segment || disk.read_file(&path) == expected, "{path:?}");
     }
 }
 
@@ -81,4 +84,24 @@ fn vectors_are_readable() {
     import_blocks(&store, 8..=9).unwrap();
     assert_holds_blocks(&store.reader, 1..=10);
     assert_finds_ids(&store.reader, 1..=9);
+}
+
+#[test]
+fn segment_of_either_version_serves_entries_and_is_copied_unchanged() {
+    let disk = load_vectors(2);
+    let path = &disk.list_files(".segment")[0];
+    let expected =
+        Vec::from_iter((1..=7).flat_map(|height| Vec::from_iter(get_block(height).iter_logged_entries())));
+    for (vector_path, has_frames) in [(path.as_path(), false), (Path::new(FRAMED_SEGMENT_NAME), true)] {
+        let (disk, bytes) = (disk.copy(), std::fs::read(get_vector_path(vector_path)).unwrap());
+        disk.file_system.replace_file(path, bytes.clone());
+        let (store, mut entries) = (disk.open_store().unwrap(), Vec::new());
+        store.reader.read_entries(&Vec::from_iter(0..expected.len() as u64), &mut entries).unwrap();
+        assert_eq!((entries, store.reader.read_frame(0).unwrap().is_some()), (expected.clone(), has_frames));
+        import_blocks(&store, 8..=9).unwrap();
+        assert_holds_blocks(&store.reader, 1..=7);
+        assert_finds_ids(&store.reader, 1..=7);
+        disk.copy_log(DATA_DIRECTORY, "/backup").unwrap();
+        assert_eq!(disk.read_file(&Path::new("/backup/segments").join(path.file_name().unwrap())), bytes);
+    }
 }

@@ -1,8 +1,15 @@
 //! Sealing, merging, the id index, checkpoints and backfill.
 
+use std::sync::Arc;
+
 use attestlog_storage::{CrashMode, StorageError};
 use attestlog_types::record::Record;
-use attestlog_types::{Certificate, TransferId};
+use attestlog_types::{
+    Block, BlockBody, BlockContents, BlockReceipt, Certificate, Effect, Hash, Operation, ResultCode,
+    TransferId,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
 
@@ -159,4 +166,75 @@ fn import_refuses_blocks_that_are_not_proven_final() {
         assert!(matches!(result, Err(StorageError::InvalidArgument(_))), "{blocks:?}");
     }
     assert_eq!(store.reader.get_ranges(), []);
+}
+
+#[test]
+fn entries_and_receipts_of_frames_equal_those_of_their_blocks() {
+    let mut disk = Disk::new_initialized(1);
+    (disk.config.frame_bytes, disk.config.segment_bytes) = (32 << 10, 1 << 20);
+    let (mut store, mut random) = (disk.open_store().unwrap(), SmallRng::seed_from_u64(1));
+    let (mut parent, mut blocks) = (*get_genesis().get_header(), Vec::new());
+    for entry_count in [3, 0, 509, 512, 1, 513, 0, 0, 2_500, 100, 1_024, 300, 300, 7, 40] {
+        let draw_transfer = |_| {
+            let id = TransferId::new(parent.timestamp_us / 1000, random.random());
+            let credit = [1, random.random_range(2..1_000)][usize::from(random.random_bool(0.6))];
+            Operation::new_transfer(
+                id,
+                random.random_range(1_000..9_000),
+                credit,
+                random.random_range(1..500),
+            )
+        };
+        let operations = Vec::from_iter((0..entry_count).map(draw_transfer));
+        let envelopes =
+            Vec::from_iter(operations.chunks(90).map(|chunk| CLUSTER.sign_envelope(chunk.to_vec())));
+        let effects = (0..entry_count as u32).step_by(700).map(|index| (index, Effect::Moved { amount: 1 }));
+        let (body, results) =
+            (BlockBody::from_envelopes(&envelopes).unwrap(), vec![ResultCode::Committed; entry_count]);
+        let built = BlockContents::with_effects(body, results, effects.collect()).into_block(
+            &parent,
+            parent.timestamp_us + 1_000,
+            Hash::ZERO,
+            Hash::ZERO,
+        );
+        // A built block and a decoded one get the roots of their subtrees in different ways.
+        let block = Arc::new(if entry_count > 2_000 {
+            Block::decode(built.as_bytes().clone()).unwrap()
+        } else {
+            built
+        });
+        parent = *block.get_header();
+        store
+            .writer
+            .append(&[Record::Block(block.clone()), Record::Finality(CLUSTER.certify_header(&parent))])
+            .unwrap();
+        store.writer.sync().unwrap();
+        if entry_count == 7 {
+            store.maintenance.seal_all().unwrap();
+        }
+        blocks.push(block);
+    }
+    let expected = Vec::from_iter(blocks.iter().flat_map(|block| block.iter_logged_entries()));
+    for step in [1, 97] {
+        let (expected, mut entries) = (Vec::from_iter(expected.iter().copied().step_by(step)), Vec::new());
+        store
+            .reader
+            .read_entries(&Vec::from_iter(expected.iter().map(|it| it.position)), &mut entries)
+            .unwrap();
+        assert_eq!(entries, expected);
+    }
+    let (unsealed, sealed) = blocks.split_last().unwrap();
+    assert!(store.reader.read_frame(unsealed.get_header().first_position).unwrap().is_none());
+    for block in sealed.iter().filter(|block| !block.get_results().is_empty()) {
+        assert_eq!(store.reader.read_block_bytes(block.get_height()).unwrap(), block.as_bytes());
+        let (finality, entry_count) =
+            (store.reader.read_finality_proof(block.get_height()).unwrap(), block.get_header().entry_count);
+        for step in [1, 2, 511, 1_100] {
+            let indexes = Vec::from_iter(
+                (random.random_range(0..entry_count.min(step))..entry_count).step_by(step as usize),
+            );
+            let receipt = store.reader.read_framed_receipt(&indexes, &finality).unwrap();
+            assert_eq!(receipt, Some(BlockReceipt::new(block, indexes, finality.clone())));
+        }
+    }
 }
