@@ -159,7 +159,8 @@ impl Member {
     }
 
     fn compute_status(&self, log: &LogReader, max_delay: Duration, max_lag: Duration) -> ArchiveStatus {
-        let (state, mut conditions) = (self.state.lock().clone(), self.list_failures());
+        let mut conditions = self.list_failures();
+        let state = self.state.lock().clone();
         let last_height = state.stored.iter().flatten().last().map_or(0, |heights| *heights.end());
         let lag = compute_lag(log, last_height);
         if let Some(stored) = &state.stored {
