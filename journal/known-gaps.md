@@ -12,8 +12,6 @@ Each test is marked as expected to fail.
 | Trigger and effect | Test |
 | --- | --- |
 | An import of release 0.1.0 pays again if its journal and results are lost and every node has pruned that release's blocks. | `tests/test_stored_imports.py` |
-| A node that falsely states an archive lets the last nodes with the whole log leave. | `crates/catchup/src/readiness.rs` |
-| After `retention` is raised on a majority, no status reports that only one node holds the blocks that they had pruned. Wiping that node loses them. | `crates/catchup/tests/catch_up/history_gate.rs` |
 | A signed block is replaced if its sequencer and all its signers are dead, paused, cut off or late during the handover. No client had a receipt. | `core/k50_signed_block_replaced` |
 | A faulty sequencer can replace a signed block that has no lock. No client had a receipt. | `crates/consensus/tests/scenarios/carry_over.rs` |
 | The feed skips lines if its output is copied and later deleted by another machine, or across a kill of the feed. Rename the output first. | `crates/tools/src/feed/tests.rs` |
@@ -45,12 +43,10 @@ Each test is marked as expected to fail.
 | A cut of only the links between verifiers holds a catch-up for up to 10 s, and a large report that is lost in a reconnection waits 8 to 30 s. | `crates/consensus/tests/scenarios/catch_up.rs`, `crates/consensus/src/core/overdue/pacing.rs` |
 | After most machines were paused for over 30 s, or rebooted with slow clocks while others were down, the time or the log waits for an operator. | `crates/clock/tests/cluster.rs` |
 | If a recovery drops a change of over two thirds of the stake's keys, running clients' payments stay `pending`. Restart them with the new checkpoint. | `connectors/package_pays_pending_after_restore_of_old_keys` |
-| A pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. Only a lookup names the awaited node. | `storage/restarted_cluster_keeps_pruned_id_pending`, `crates/cli/tests/faulty_replies/diagnoses.rs` |
-| After an accepted loss and a change of the verifiers, some earlier blocks that only observers hold cannot be proven. Retries of their ids stay `pending`, and tools call them pruned. | `operator/accepted_loss_hides_held_blocks_after_epoch` |
-| A node does not start while its archive's volume hangs. | `storage/stalled_archive_prevents_start` |
+| With `min_archive_count = 0`, a pruned id stays `pending` if the gateway and the verifiers restarted after a node stopped. Only a lookup names the awaited node. | `storage/restarted_cluster_keeps_pruned_id_pending`, `crates/cli/tests/faulty_replies/diagnoses.rs` |
+| Without archives, after a loss and a change of the verifiers, some earlier blocks that only observers hold cannot be proven. Retries of their ids stay `pending`, and tools call them pruned. | `operator/accepted_loss_hides_held_blocks_after_epoch` |
 | A node on a full disk cannot start if `retention` frees less than 16 MiB. Enlarge the disk. | `crates/storage/tests/storage/retention.rs` |
 | During a recovery, a running node that lacks the proof can still take replaced blocks from an excluded node or a liar, and then needs an empty disk. If every sequencer does, the log waits for that. | `crates/simulator/tests/simulator/recovery.rs` |
-| A node that returns with a replaced log and a full disk archives that log, and then needs an empty archive. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | If over a million holds are due at once, some stay open for over 10 s. They cannot be captured. | `crates/ledger/tests/ledger/holds.rs` |
 | Lying sequencers can keep a verifier that their quorum does not need from voting. With tiny blocks and an id window of 600 ms, an overload can keep an epoch from activating. | `crates/simulator/tests/simulator/random.rs` |
 | With blocks of 4 entries, an id window of 1 or 2 s and faulty members, an overload can leave every new payment without a receipt for over 30 s. | `crates/simulator/tests/simulator/random.rs` |
@@ -65,7 +61,6 @@ Each test is marked as expected to fail.
 | --- | --- |
 | A node that cannot seal its blocks keeps every id in memory, and grows by about 2 MB/s at 90,000 transfers/s. | `crates/catchup/tests/catch_up/lookups.rs` |
 | One skipped turn is reported as `sequencer_skipped` for a whole cycle of terms, about 150 s. | `crates/consensus/tests/scenarios/yielding.rs` |
-| With one archive, `history_at_risk` shows where snapshots are rarer than `retention`. | `crates/storage/tests/storage/retention/last_copies.rs` |
 | Each Java class loader's copy of the native library stays mapped. A relocated Java package fails, with an error that says to exclude it. | `clients/tests/test_java_cluster.py` |
 
 ### Without a test
@@ -79,14 +74,12 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - The feed's test covers a kill, but not a copy on another machine. An uploader that reopens the output for each part may hide an incomplete copy.
 - Twice, on real processes, an observer did not backfill the blocks below an accepted loss within 75 s. [A plausible cause](bug-anchor-of-an-ended-epoch.md) is fixed.
 - A state sync at 4 Mbit/s with few sources is still replaced a few times. On real processes, six runs took 12 to 58 s.
-- A damaged large archive file may hide intact smaller files in its range, and a peer whose connection flaps may defeat the detection of slow links.
+- A peer whose connection flaps may defeat the detection of slow links.
 - [The last record](independent-record-at-1b6a2ca7.md#failed-checks) saw three retries of pruned ids take 5.6 to 5.9 s while nodes were killed or restored. They were not traced.
 - [An earlier record](independent-record-at-f0d8f144.md#failed-checks) twice saw a keyed group pay, once, under new ids where `docs/payments.md` says `conflict`: another request had just had one of its members rejected.
   One state download in it took 8.4 s for no known reason.
-- The `accept-loss --force` that lets a keeper leave also ends the protection of those heights against wipes, until the operator removes it. Seen on real processes ([journal](bug-consent-to-a-removal-outlasts-it.md)).
-- After `retention` was raised on all nodes, a wiped verifier is not `history_safe`, and advises `accept-loss`, while another node is down. One `retention` after a stop of the cluster,
-  a dead node's removal waits for as long as that stop lasted. Both were seen on real processes, and lose nothing.
-- A crash between a pruning's manifest and its removal of the file, followed by a raised `retention`, may count pruned blocks as a copy. A retired archive with a proof above its blocks may make `restore` refuse.
+- With `min_archive_count = 0`, after `retention` was raised on all nodes, wipes of half of the stake while another node is down end in the advice to run `accept-loss`. Nothing more is lost.
+- A retired archive with a proof above its blocks may make `restore` refuse.
 - With a `retention` of 1 s on busy cores, 6 of 152 runs of `--from oldest` still failed as pruned. After a wipe, an import said for about 10 s that a node did not answer.
   While the only holder is down, `renew` rightly counts a receipt that needs renewal as unavailable, but gives pruning as the cause.
 - After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
@@ -117,7 +110,6 @@ These are documented limits or costs of a fix, and have no expected failure.
 - After a rollback of every disk without `recover`, a package notices only while the log is shorter than its head.
 - No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
-- A dead node needs `accept-loss` to leave a pruning cluster if the oldest verifiers never recorded its `retention`, or if that was raised recently.
 - A verifier behind a link with a constant delay counts as distant, and is not named slow. If most verifiers are slow, none is named.
 - A sequencer's score leaves out how late it executes blocks.
 - Each liar that is asked can cost a download 500 ms.
@@ -134,9 +126,6 @@ All but the last two need a new message, format or ledger rule.
 | A liar includes an operation without its permission | A rule for votes |
 | Holds stay open for over 10 s | Refusing a hold whose deadline already has 10 s of releases |
 | Blocks below an accepted loss cannot be proven | A commitment to them in the epoch's boundary |
-| The consent to a removal outlasts it | A consent that names the node, and ends with the change |
-| A single copy is unreported after a raised `retention` | Counting that node as a keeper, without false reports after a raise on all nodes ([journal](bug-raised-retention-counts-as-copy.md)) |
-| A hung archive prevents a start | Opening it in the background ([journal](bug-stalled-archive-prevents-start.md)) |
 
 ## Unmet targets
 
