@@ -19,8 +19,11 @@ skips those blocks and reports `history_safe`, and the last wipe loses them.
 | **Peers object** | Chosen. |
 
 A node with archives states the blocks that it holds and has not read back. A third of the stake makes a listing count for nothing, so a liar can neither force a download nor open a gate. The statement needs no
-storage, and is empty for old blocks unless something is wrong. A node that lacks a listed and disputed block is not `history_safe` even while a majority holds it. Otherwise wipes of two verifiers at a time could take
-seven from four objectors to two, which is less than a third.
+storage, and is empty for expired blocks unless something is wrong. A node without a retention reads nothing back, so it objects only to what is not listed.
+
+The first version also kept a node from `history_safe` while it lacked any listed and disputed block, even one that a majority holds. That guards against wipes of two verifiers of seven at a time, which can take four objectors to
+two, less than a third. But nodes read back only shortly before they prune, so it made every wiped node fetch its whole retained period at full speed. It is removed in the commit "Let a majority's copies outweigh an objection".
+What remains needs such wipes, faster than the backfill, and an object that is corrupt in every archive.
 
 The same statement lets a verifier vote while its archive is unreachable. It cannot tell pruned blocks from lost ones then, but it backfills those that its peers say are not archived.
 

@@ -41,6 +41,7 @@ struct Coverage {
     accepting_stake: u64,
     /// The verifiers that accept the loss, or whose logs begin higher on purpose.
     pruning_stake: u64,
+    holding_or_pruning_stake: u64,
     /// The verifiers that hold the heights, and have not read them back from their archives.
     objecting_stake: u64,
     /// The logs of any role.
@@ -101,6 +102,11 @@ fn compute_coverage(
         add_ranges(&stated.held_ranges, |sum| &mut sum.copy_count, 1);
         add_ranges(&stated.accepted_losses, |sum| &mut sum.accepting_stake, stake);
         add_ranges(&pruned, |sum| &mut sum.pruning_stake, stake);
+        add_ranges(
+            &subtract_ranges([&pruned[..], &stated.held_ranges].concat(), []),
+            |sum| &mut sum.holding_or_pruning_stake,
+            stake,
+        );
         add_ranges(&stated.unarchived_ranges, |sum| &mut sum.objecting_stake, stake);
         if assessor.node == Some(node) {
             add_ranges(&stated.held_ranges, |sum| &mut sum.own_held_count, 1);
@@ -142,6 +148,10 @@ pub(crate) fn assess_ranges(
             true => is_listed && (is_read_back || (has_enough_statements && !is_disputed)),
             false => is_read_back,
         };
+        // During an outage every holder objects, also to the blocks that the others have just pruned.
+        let is_settled = !is_disputed || is_majority(sum.holding_or_pruning_stake);
+        let may_be_archived = archived.has_archives
+            && if archived.is_complete { is_listed && !is_disputed } else { is_settled };
         let too_few_copies = match has_copy {
             true => Shortage::Minority { holding_stake: sum.holding_stake, total_stake },
             false => Shortage::NoCopy,
@@ -161,8 +171,8 @@ pub(crate) fn assess_ranges(
                 Shortage::NoCopy
             })
         } else if is_majority(sum.holding_stake) {
-            (is_listed && is_disputed).then_some(Shortage::UnverifiedObject)
-        } else if archived.has_archives && !is_disputed && (is_listed || !archived.is_complete) {
+            None
+        } else if may_be_archived {
             Some(Shortage::UnconfirmedArchive)
         } else {
             Some(too_few_copies)
@@ -176,8 +186,6 @@ pub(crate) fn assess_ranges(
 pub enum Shortage {
     /// The assessor lacks the heights. Most verifiers discard them, and some node still holds them.
     OwnCopy,
-    /// The assessor lacks the heights, and its peers have not read back the object that its archives list.
-    UnverifiedObject,
     /// The assessor's archives may hold the heights, but one is unreachable, or too few verifiers have answered.
     UnconfirmedArchive,
     Minority {
@@ -202,11 +210,6 @@ impl fmt::Display for RangeAtRisk {
                 formatter,
                 "this node lacks heights {first} to {last}, which most verifiers discard; empty no disk until the \
                  backfill ends"
-            ),
-            Shortage::UnverifiedObject => write!(
-                formatter,
-                "this node lacks heights {first} to {last}, which its peers have not read back from their archives; \
-                 empty no disk until the backfill ends"
             ),
             Shortage::UnconfirmedArchive => write!(
                 formatter,

@@ -159,7 +159,7 @@ impl HistoryGuard {
         reader.set_gap_assessment(self.assess_gaps(&lacked, has_all_statements));
 
         let blocks_gate = |range: &&AssessedRange| match range.shortage {
-            None | Some(Shortage::UnverifiedObject) => false,
+            None => false,
             // The vote never waits for an archive.
             Some(Shortage::UnconfirmedArchive) => !has_enough_statements(committee, &holdings, &assessor),
             Some(_) if range.is_accepted => {

@@ -77,7 +77,10 @@ impl LogReader {
             ..Holdings::default()
         };
         if state.archived.has_archives {
-            let unarchived = subtract_ranges(holdings.held_ranges.clone(), state.archived.prunable.clone());
+            // Without a retention, the node reads nothing back.
+            let trusted =
+                if state.retention.is_some() { &state.archived.prunable } else { &state.archived.stored };
+            let unarchived = subtract_ranges(holdings.held_ranges.clone(), trusted.clone());
             holdings.unarchived_ranges = limit_ranges(unarchived);
         } else if let Some(range) =
             ranges.first().filter(|it| Some(it.first_height) == holdings.find_start_height())

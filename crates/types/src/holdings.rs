@@ -18,7 +18,8 @@ pub struct Holdings {
     pub final_timestamp_us: u64,
     /// The heights up to `durable_height` whose blocks are in the log, without known damage.
     pub held_ranges: Vec<RangeInclusive<u64>>,
-    /// The held heights that the node has not read back from each of its archives. Empty without archives.
+    /// The held heights that the node has not read back from each of its archives, or without a retention, that none lists.
+    /// Empty without archives.
     pub unarchived_ranges: Vec<RangeInclusive<u64>>,
     /// The heights whose loss the node's operator has accepted, by `accept-loss` or by a retention without archives.
     pub accepted_losses: Vec<RangeInclusive<u64>>,

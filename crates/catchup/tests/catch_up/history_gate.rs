@@ -103,7 +103,7 @@ fn listing_does_not_count_against_the_objection_of_a_third_of_the_stake() {
     for (archived, objector_count, is_open) in [
         (list_in_archives(29), 1, true),
         (list_in_archives(29), 2, false),
-        (unreachable, 2, false),
+        (unreachable, 2, true),
         (read_back, 2, true),
     ] {
         let mut cluster =
@@ -114,6 +114,20 @@ fn listing_does_not_count_against_the_objection_of_a_third_of_the_stake() {
         cluster.nodes[0].store.reader.set_archived_heights(archived.clone());
         assert_eq!(run_check(&mut cluster), is_open, "{objector_count} objectors, {archived:?}");
     }
+}
+
+#[test]
+fn unreachable_archive_does_not_stand_for_blocks_that_a_wiped_peer_still_awaits() {
+    let mut cluster = create_cluster_with_statements(|peer, holdings| match peer {
+        3 => {
+            remove_old_blocks(holdings);
+            holdings.awaited_ranges = vec![1..=29];
+        }
+        _ => holdings.unarchived_ranges = vec![20..=29],
+    });
+    let archived = ArchivedHeights { has_archives: true, ..ArchivedHeights::default() };
+    cluster.nodes[0].store.reader.set_archived_heights(archived);
+    assert!(!run_check(&mut cluster));
 }
 
 #[test]
@@ -260,16 +274,4 @@ fn liar_and_discarding_minority_do_not_make_a_wiped_node_safe() {
         let holdings = [(0, backfill_from(41)), (1, liar), (2, discarding.clone()), (3, hold_from(1))];
         assert_ne!(assess(&holdings, &create_assessor(0)), [], "{holdings:?}");
     }
-}
-
-/// Otherwise wipes could leave less than a third of the stake to object.
-#[test]
-fn disputed_object_is_at_risk_even_while_a_majority_holds_its_blocks() {
-    let objecting = Holdings { unarchived_ranges: vec![20..=29, 90..=100], ..hold_from(1) };
-    let holdings = [(0, objecting.clone()), (1, objecting), (2, backfill_from(41))];
-    let assessor = Assessor { archived: list_in_archives(95), ..create_assessor(2) };
-    assert_eq!(
-        assess(&holdings, &assessor),
-        [RangeAtRisk { heights: 20..=29, shortage: Shortage::UnverifiedObject }]
-    );
 }
