@@ -48,6 +48,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
         else:
             status, headers, reply = send_request(s3.ports["s3"], self.command, self.path, body, self.headers)
         headers = {name: value for name, value in headers if name.lower() != "transfer-encoding"}
+        reply = s3.filter_reply(self, status, headers, reply)
         self.send_response_only(status)
         for name, value in ({"Content-Length": len(reply)} | headers).items():
             self.send_header(name, value)
@@ -68,6 +69,8 @@ class S3Server(ExitStack):
         super().__init__()
         self.program = os.environ.get("ATTESTLOG_WEED") or require_program("weed", "seaweedfs (from conda-forge)")
         self.directory, self.faults, self.fault_change = directory, {}, threading.Condition()
+        # Sees each reply of the proxy, and may change its body but not its length.
+        self.filter_reply = lambda request, status, headers, body: body
 
     def __enter__(self):
         try:

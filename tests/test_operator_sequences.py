@@ -90,7 +90,7 @@ class Log:
 
 @dataclass
 class Backup:
-    """`directory` holds the backup as `log`, the cluster directory's files as `cluster`, and a copy of `archive`."""
+    """`directory` holds the backup with the archive's objects as `log`, and the cluster directory as `cluster`."""
 
     directory: Path
     source: str
@@ -247,22 +247,16 @@ class OperatorSequence:
     def back_up_node(self):
         if len(self.backups) == MAX_BACKUP_COUNT:
             return False
-        # `backup` rightly refuses a node that lacks blocks which only the archives of others hold.
         names, directory = self.shuffle_names(self.members), self.create_path("backup")
         name = wait_until(lambda: next(filter(self.has_whole_log, names), None), "a node holds every block", TIMEOUT)
         acknowledged_height = self.commit_block()
-        summary = json.loads(self.run_command("backup", name, "--output", directory / "log", "--json"))
-        height = summary["height"]
-        if summary["first_height"] == 1:
-            self.run_command("audit", "--archive", directory / "log", "--replay")
+        height = wait_until(partial(self.back_up_with_archive, name, directory / "log"), "a backup is whole", TIMEOUT)
+        self.run_command("audit", "--archive", directory / "log", "--replay")
         assert height >= acknowledged_height, f"the backup of {name} lacks blocks that were final at its start"
         self.log.record_block(height, self.fetch_json(GATEWAY, f"/v1/blocks/{height}")["hash"])
         # docs/membership.md says to delete `epochs.bin` when the cluster is restored.
         ignore = shutil.ignore_patterns("data", "epochs.bin", "next-epoch.json", "output.log", "pid", "*.tmp", ".*")
         shutil.copytree(self.cluster.directory, directory / "cluster", ignore=ignore)
-        if self.has_retention(name):
-            with self.cluster.pause_process(name):
-                shutil.copytree(self.get_archive_directory(name), directory / "archive")
         self.backups.append(Backup(directory, name, self.log, height, self.members))
 
     def back_up_during_epoch_change(self):
@@ -377,13 +371,12 @@ class OperatorSequence:
             directory = self.get_data_directory(name).rename(self.create_path("disk"))
             self.old_disks.append(OldDisk(directory, name, self.log, height))
             shutil.rmtree(self.cluster.directory / "data")
-            shutil.rmtree(self.get_archive_directory(name).parent, ignore_errors=True)
+            shutil.rmtree(self.archive, ignore_errors=True)
             self.cluster.directory.rename(self.create_path("lost-cluster"))
 
             shutil.copytree(backup.directory / "cluster", self.cluster.directory)
             vars(self.cluster).pop("addresses", None)
-            if self.has_retention(backup.source):
-                shutil.copytree(backup.directory / "archive", self.get_archive_directory(backup.source))
+            shutil.copytree(backup.directory / "log", self.archive)
             self.members = backup.members
             for name in self.members:
                 self.replace_disk(name, backup)
@@ -419,6 +412,17 @@ class OperatorSequence:
         self.start_on_replaced_log(name)
 
     # Parts of steps
+
+    def back_up_with_archive(self, name, output):
+        """Brings a copy of the archive up to the node's head. Returns that height, unless it pruned in between."""
+        shutil.rmtree(output, ignore_errors=True)
+        # A writer renames its temporary files meanwhile.
+        with suppress(FileNotFoundError):
+            shutil.copytree(self.archive, output, ignore=shutil.ignore_patterns("*#*"))
+        result = self.cluster.try_command("backup", name, "--output", output, "--json")
+        assert result.returncode == 0 or (self.has_retention(name) and "lacks heights" in result.stderr), result.stderr
+        summary = json.loads(result.stdout or "{}")
+        return summary.get("first_height") == 1 and summary["height"]
 
     def prepare_rekey(self):
         """Returns the options of `epoch propose` for one node's new key."""
@@ -538,26 +542,29 @@ class OperatorSequence:
         for future in futures:
             future.result()
 
+    def holds_every_block(self, name):
+        return self.fetch_json(name, "/v1/status")["history_start_height"] <= 1
+
     def has_whole_log(self, name):
-        """Returns whether the node's archive and data directory together hold every block."""
+        """Returns whether the archive and the node's data directory together hold every block."""
         start_height = self.fetch_json(name, "/v1/status")["history_start_height"]
-        if start_height <= 1 or not self.has_retention(name):
-            return start_height <= 1
-        archive = self.get_archive_directory(name)
-        result = self.cluster.try_command("audit", "--archive", archive, "--json")
+        if start_height <= 1:
+            return True
+        result = self.cluster.try_command("audit", "--archive", self.archive, "--json")
         if result.returncode:
             return False
         audit = json.loads(result.stdout)
-        status_code, child = self.send_request(name, f"/v1/blocks/{audit['height'] + 1}")
-        assert status_code != 200 or child["parent_hash"] == audit["chain_head"], f"{archive} holds another log"
+        status_code, block = self.send_request(name, f"/v1/blocks/{audit['height']}")
+        assert status_code != 200 or block["hash"] == audit["chain_head"], f"{self.archive} holds another log"
         return status_code == 200 and audit["height"] + 1 >= start_height
 
     def check_history(self):
-        """Some node must hold every block. If one holds them without retention, all must backfill from it."""
-        wait_until(lambda: any(map(self.has_whole_log, self.members)), "a node or archive holds every block", TIMEOUT)
-        if any(self.has_whole_log(name) for name in self.members if not self.has_retention(name)):
-            for name in self.members:
-                wait_until(partial(self.has_whole_log, name), f"{name} or its archive holds every block", TIMEOUT)
+        """If one node without retention holds every block, all such nodes must backfill from it."""
+        for name in self.members:
+            wait_until(partial(self.has_whole_log, name), f"{name} or the archive holds every block", TIMEOUT)
+        names = [name for name in self.members if not self.has_retention(name)]
+        for name in names if any(map(self.holds_every_block, names)) else []:
+            wait_until(partial(self.holds_every_block, name), f"{name} holds every block", TIMEOUT)
 
     def check_node_blocks(self, name):
         for height, expected_hash in self.log.block_hashes.items():
