@@ -5,6 +5,7 @@ import threading
 import urllib.request
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 from local_cluster import start_cluster
@@ -96,12 +97,12 @@ def test_audit_names_the_height_of_a_changed_certificate(cluster, block):
     assert not verdict["valid"] and verdict["failed_height"] >= 1
 
 
-def test_audit_fails_on_a_changed_byte_anywhere_in_a_segment(cluster, block, tmp_path):
+def test_audit_fails_on_a_changed_byte_anywhere_in_a_backup(cluster, block, tmp_path):
     cluster.run_command("backup", "verifier-0", "--output", tmp_path)
     assert run_audit(cluster, "--archive", tmp_path, "--replay")["height"] >= block["height"]
-    segment = min(tmp_path.glob("segments/*.segment"))
-    size = segment.stat().st_size
-    for offset in range(0, size, size // 60):
-        flip_bit(segment, offset)
-        assert cluster.try_command("audit", "--archive", tmp_path).returncode == 1, f"offset {offset} of {size}"
-        flip_bit(segment, offset)
+    for path in filter(Path.is_file, tmp_path.rglob("*")):
+        size = path.stat().st_size
+        for offset in range(0, size, size // (60 if path.parent.name == "tails" else 5) or 1):
+            flip_bit(path, offset)
+            assert cluster.try_command("audit", "--archive", tmp_path).returncode == 1, f"offset {offset} of {path}"
+            flip_bit(path, offset)

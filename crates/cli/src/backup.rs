@@ -1,38 +1,42 @@
 //! `attestlog backup` and `attestlog restore`.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use attestlog_api::scheduling::lower_thread_priority;
+use attestlog_archive::{ArchiveError, ArchiveReader, Location, ObjectLimits, restore_log, write_backup};
 use attestlog_config::{ClusterDirectory, load_epoch_chain};
 use attestlog_consensus::Core;
 use attestlog_node::{merge_chains, update_epoch_file};
 use attestlog_storage::{
-    BackupSummary, Completeness, RealFileSystem, StorageError, copy_log, open_archive, read_recovered_state,
-    read_stored_epochs,
+    BackupSummary, Completeness, RealFileSystem, RestoredLog, StorageError, copy_log, open_archive,
+    read_recovered_state, read_stored_epochs, truncate_links,
 };
-use attestlog_tools::LocalLogs;
+use attestlog_tools::{LocalLogs, LocationArgument, LogFormat, Progress};
+use attestlog_types::epoch::EpochChain;
 use clap::Args;
 use serde_json::json;
 
+use crate::archive::create_archive;
 use crate::output::{print_json, print_line};
 
 #[derive(Args)]
 pub struct BackupArguments {
     #[command(flatten)]
     node: NodeSelection,
-    /// An empty or new directory that receives the backup.
-    #[arg(long, value_name = "DIRECTORY")]
-    output: PathBuf,
+    /// A directory or s3://BUCKET/PREFIX that is new, empty, or has an earlier backup.
+    #[arg(long, value_name = "LOCATION")]
+    output: LocationArgument,
 }
 
 #[derive(Args)]
 pub struct RestoreArguments {
     #[command(flatten)]
     node: NodeSelection,
-    /// A backup of any node of this cluster.
-    #[arg(long, value_name = "DIRECTORY")]
-    input: PathBuf,
+    /// A backup of any node of this cluster, or an archive: a directory or s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "LOCATION")]
+    input: LocationArgument,
     /// End the log at the last certified block up to this height, which `attestlog recover` names if no node can
     /// execute the later blocks. Those are kept as .damaged files.
     #[arg(long, value_name = "HEIGHT", requires = "allow_gaps")]
@@ -54,24 +58,18 @@ struct NodeSelection {
     json: bool,
 }
 
-impl NodeSelection {
-    /// `advice` says what to do about an incomplete `source`.
-    fn copy_log(
-        &self,
-        source: &Path,
-        destination: &Path,
-        completeness: Completeness,
-        advice: &str,
-    ) -> Result<BackupSummary> {
-        let (epochs, _) = ClusterDirectory::open(&self.dir)?.load_valid_epochs()?;
-        match copy_log(Arc::new(RealFileSystem), source, destination, &epochs, completeness) {
-            Err(error @ StorageError::Incomplete { .. }) => {
-                bail!("{error}. Nothing was copied. {advice}; if no whole log exists, pass --allow-gaps")
-            }
-            result => Ok(result?),
+/// `advice` says what to do about an incomplete source.
+fn explain_error(error: ArchiveError, advice: &str) -> anyhow::Error {
+    match error {
+        ArchiveError::Source(error @ StorageError::Incomplete { .. }) => {
+            anyhow!("{error}. {advice}; if no whole log exists, pass --allow-gaps")
         }
+        ArchiveError::Source(error) => error.into(),
+        error => error.into(),
     }
+}
 
+impl NodeSelection {
     fn get_data_directory(&self) -> Result<PathBuf> {
         ClusterDirectory::open(&self.dir)?.get_data_directory(&self.name)
     }
@@ -120,7 +118,9 @@ impl NodeSelection {
 pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<()> {
     let advice = "Wait until the node has caught up and backfilled, or back up another node";
     let (directory, source) = (ClusterDirectory::open(&node.dir)?, node.get_data_directory()?);
-    let genesis = directory.load_genesis()?;
+    let (genesis, location) = (directory.load_genesis()?, output.parse()?);
+    // The node on this machine goes first. The threads that start later inherit this.
+    lower_thread_priority();
     // A node that replays has no gap, and lacks the newest blocks.
     ensure!(
         node.allow_gaps || !Core::is_stored_gate_closed(&read_recovered_state(&source, genesis.clone())?),
@@ -148,32 +148,77 @@ pub fn run_backup(BackupArguments { node, output }: &BackupArguments) -> Result<
         (false, []) => Completeness::Whole,
         (false, losses) => Completeness::ExceptLosses(losses),
     };
-    node.print_summary("backed up", node.copy_log(&source, output, completeness, advice)?, staleness)
+    let (archive, progress) = (create_archive(&location, &genesis)?, Progress::new("backed up", 0, "blocks"));
+    let summary = write_backup(
+        &archive,
+        (Arc::new(RealFileSystem), &source),
+        &directory.load_valid_epochs()?.0,
+        completeness,
+        ObjectLimits::default(),
+        &|count, total| progress.set_counts(count, total),
+    );
+    drop(progress);
+    node.print_summary("backed up", summary.map_err(|error| explain_error(error, advice))?, staleness)
 }
 
-pub fn run_restore(RestoreArguments { node, input, last_height }: &RestoreArguments) -> Result<()> {
-    let directory = ClusterDirectory::open(&node.dir)?;
-    let (known, _) = directory.load_valid_epochs()?;
-    let epochs = merge_chains(&known, &read_stored_epochs(input, known.get_genesis().clone())).with_context(|| {
-        format!(
-            "the epochs of {} contradict epochs.bin or checkpoint, so one of them is of a log that a restore has replaced",
-            input.display()
-        )
-    })?;
-    // A mistyped name must not create a data directory. A node that joined after the backup is known by its key.
-    if !directory.get_node_key_path(&node.name).exists() {
-        directory.find_member(&epochs, &node.name)?;
-    }
-    // An archive has no snapshots. It supplies its newest blocks to nodes that have a state.
-    let completeness = match (node.allow_gaps, input.join("snapshots").is_dir()) {
-        (false, _) => Completeness::Whole,
-        (true, false) => Completeness::AllowGaps,
-        (true, true) => Completeness::Executable,
+pub fn run_restore(arguments @ RestoreArguments { node, input, .. }: &RestoreArguments) -> Result<()> {
+    let (directory, location) = (ClusterDirectory::open(&node.dir)?, input.parse()?);
+    let ((known, _), destination) = (directory.load_valid_epochs()?, node.get_data_directory()?);
+    let (genesis, file_system) = (known.get_genesis(), Arc::new(RealFileSystem));
+    let check_epochs =
+        |stored: &EpochChain| check_restored_epochs(&directory, &node.name, &known, stored, &location);
+    let result = match LogFormat::detect(&location, genesis.get_cluster_id())? {
+        LogFormat::Segments(path) => {
+            check_epochs(&read_stored_epochs(&path, genesis.clone()))?;
+            let completeness = arguments.select_completeness(path.join("snapshots").is_dir());
+            copy_log(file_system, &path, &destination, &known, completeness).map_err(Into::into)
+        }
+        LogFormat::Objects(archive) => {
+            let reader = ArchiveReader::open(&archive, &known)?;
+            check_epochs(&truncate_links(
+                reader.get_epochs().clone(),
+                *reader.read_expected_heights()?.end(),
+            ))?;
+            let log = RestoredLog::lock(file_system, &destination, genesis.clone())?;
+            let completeness = arguments.select_completeness(!reader.list_snapshots()?.is_empty());
+            let progress = Progress::new("restored", 0, "blocks");
+            restore_log(&reader, log, completeness, None, &|count, total| progress.set_counts(count, total))
+        }
     };
-    let completeness = last_height.map_or(completeness, Completeness::UpTo);
     let summary =
-        node.copy_log(input, &node.get_data_directory()?, completeness, "Restore another backup")?;
+        result.map_err(|error| explain_error(error, "Nothing was copied. Restore another backup"))?;
     // The gateway and the tools need the proofs to find the nodes that joined after the genesis.
     update_epoch_file(&directory, &node.name)?;
     node.print_summary("restored", summary, None)
+}
+
+impl RestoreArguments {
+    fn select_completeness(&self, has_snapshots: bool) -> Completeness<'static> {
+        match (self.last_height, self.node.allow_gaps, has_snapshots) {
+            (Some(height), ..) => Completeness::UpTo(height),
+            (None, false, _) => Completeness::Whole,
+            // Such an input supplies its newest blocks to nodes that have a state.
+            (None, true, false) => Completeness::AllowGaps,
+            (None, true, true) => Completeness::Executable,
+        }
+    }
+}
+
+fn check_restored_epochs(
+    directory: &ClusterDirectory,
+    name: &str,
+    known: &EpochChain,
+    stored: &EpochChain,
+    location: &Location,
+) -> Result<()> {
+    let epochs = merge_chains(known, stored).with_context(|| {
+        format!(
+            "the epochs of {location} contradict epochs.bin or checkpoint, so one of them is of a log that a restore has replaced"
+        )
+    })?;
+    // A mistyped name must not create a data directory. A node that joined after the backup is known by its key.
+    if !directory.get_node_key_path(name).exists() {
+        directory.find_member(&epochs, name)?;
+    }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! The `attestlog` binary.
 
 mod accept_clock;
+mod archive;
 mod backup;
 mod cluster;
 mod demo;
@@ -71,10 +72,13 @@ enum Command {
     Generate(attestlog_bench::GenerateCommand),
     /// Run the HTTP gateway for wallet backends in the foreground.
     Gateway(attestlog_gateway::GatewayArguments),
-    /// Copy a node's log and latest snapshot, while the node runs or not.
+    /// Add a node's new blocks and latest snapshot to a backup, while the node runs or not.
     Backup(backup::BackupArguments),
-    /// Fill the empty data directory of a stopped node from a backup.
+    /// Fill the empty data directory of a stopped node from a backup or an archive.
     Restore(backup::RestoreArguments),
+    /// Import an archive of an earlier release, or delete the oldest part of an archive.
+    #[command(subcommand)]
+    Archive(archive::ArchiveCommand),
     /// Resume the log after a third or more of the stake has lost or restored its disks.
     Recover(recover::RecoverArguments),
     /// Let the cluster's time follow a large forward step of this machine's clock.
@@ -109,6 +113,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Gateway(arguments) => attestlog_gateway::run_gateway(&arguments),
         Command::Backup(arguments) => backup::run_backup(&arguments),
         Command::Restore(arguments) => backup::run_restore(&arguments),
+        Command::Archive(command) => archive::run_archive_command(&command),
         Command::Recover(arguments) => recover::run_recover(&arguments),
         Command::AcceptClock(arguments) => accept_clock::run_accept_clock(&arguments),
         Command::Token(command) => token::run_token_command(command),

@@ -2,19 +2,24 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use attestlog_config::check_local_path;
+use attestlog_tools::LocationArgument;
 use clap::{ArgMatches, Command};
 
 /// Includes the values from the environment. A value parser would not do, because its errors quote the value.
 pub fn check_path_arguments(command: &Command, matches: &ArgMatches) -> Result<()> {
     for argument in command.get_arguments() {
         let id = argument.get_id().as_str();
-        let Ok(Some(mut paths)) = matches.try_get_many::<PathBuf>(id) else { continue };
         let name = argument
             .get_long()
             .map_or_else(|| format!("<{}>", id.to_uppercase()), |long| format!("--{long}"));
+        let mut paths = matches.try_get_many::<PathBuf>(id).ok().flatten().into_iter().flatten();
         paths.try_for_each(|path| check_local_path(&name, path))?;
+        let mut locations = matches.try_get_many::<LocationArgument>(id).ok().flatten().into_iter().flatten();
+        locations
+            .try_for_each(|location| location.parse().map(drop))
+            .with_context(|| format!("{name} is a URL or a path that cannot be used"))?;
     }
     let Some((name, matches)) = matches.subcommand() else { return Ok(()) };
     command.find_subcommand(name).map_or(Ok(()), |subcommand| check_path_arguments(subcommand, matches))
@@ -38,7 +43,7 @@ mod tests {
         let names_file = |argument: &&Arg| {
             let names = argument.get_value_names().unwrap_or_default().iter().map(|name| name.as_str());
             let words = names.chain(argument.get_long()).flat_map(|name| name.split(['-', '_']));
-            let file_words = ["dir", "directory", "file", "files", "path", "input", "output"];
+            let file_words = ["dir", "directory", "file", "files", "path", "input", "output", "location"];
             argument.get_action().takes_values()
                 && words.map(str::to_lowercase).any(|word| file_words.contains(&word.as_str()))
         };
@@ -46,7 +51,8 @@ mod tests {
         assert!(arguments.len() > 40, "{}", arguments.len());
         for argument in arguments {
             let type_id = argument.get_value_parser().type_id();
-            assert!(type_id == TypeId::of::<std::path::PathBuf>(), "{}", argument.get_id());
+            let checked_types = [TypeId::of::<std::path::PathBuf>(), TypeId::of::<super::LocationArgument>()];
+            assert!(checked_types.iter().any(|checked| type_id == *checked), "{}", argument.get_id());
         }
     }
 }

@@ -219,7 +219,7 @@ fn cluster_commands_refuse_invalid_options() {
 fn url_in_place_of_a_path_is_refused_before_anything_is_written() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, name) in [
-        ("backup verifier-0 --dir cluster --output s3://bucket/monday", "--output"),
+        ("backup verifier-0 --dir cluster --output gs://bucket/monday", "--output"),
         ("generate accounts --count 1 --output gs://bucket/accounts.csv", "--output"),
         ("keygen --dir s3://bucket --name verifier-0", "--dir"),
         ("import transfers --dir cluster https://example.test/transfers.csv", "<FILE>"),

@@ -34,6 +34,27 @@ pub struct IncompleteLog {
     pub problem: String,
 }
 
+enum SourceBatch {
+    Encoded(EncodedBatch),
+    Decoded(BlockBatch),
+}
+
+impl SourceBatch {
+    fn read(source: &Source, parent: &Header, last_height: u64) -> Result<Self> {
+        match source.read_decoded_batch(parent, last_height)? {
+            Some(batch) => Ok(Self::Decoded(batch)),
+            None => source.read_batch(parent, last_height).map(Self::Encoded),
+        }
+    }
+
+    fn find_last_header(&self) -> Option<Header> {
+        match self {
+            Self::Encoded(batch) => Header::decode(&mut &batch.blocks.last()?[..]).ok(),
+            Self::Decoded(batch) => batch.blocks.last().map(|block| *block.get_header()),
+        }
+    }
+}
+
 pub struct BlockBatch {
     pub blocks: Vec<Block>,
     pub certificate_count: u64,
@@ -55,9 +76,8 @@ pub fn scan_chain(
         scope.spawn(move || {
             let mut parent = *start;
             while parent.height < end.height {
-                let batch = source.read_batch(&parent, end.height);
-                let last_header = (batch.as_ref().ok())
-                    .and_then(|batch| Header::decode(&mut &batch.blocks.last()?[..]).ok());
+                let batch = SourceBatch::read(source, &parent, end.height);
+                let last_header = batch.as_ref().ok().and_then(SourceBatch::find_last_header);
                 // The receiver verifies the header, and closes the channel if it is false.
                 match (sender.send(batch), last_header) {
                     (Ok(()), Some(header)) => parent = header,
@@ -85,12 +105,19 @@ pub fn scan_chain(
 }
 
 /// Verifies the blocks that follow `parent`, and advances `parent` to the last of them.
-fn verify_batch(source: &Source, parent: &mut Header, batch: EncodedBatch) -> Result<BlockBatch, InvalidLog> {
+fn verify_batch(source: &Source, parent: &mut Header, batch: SourceBatch) -> Result<BlockBatch, InvalidLog> {
     let first_height = parent.height + 1;
-    if batch.blocks.is_empty() {
+    let (decoded, certificates, verified_count): (Vec<_>, _, _) = match batch {
+        SourceBatch::Encoded(it) => {
+            (it.blocks.into_par_iter().map(Block::decode).collect(), it.certificates, 0)
+        }
+        SourceBatch::Decoded(it) => {
+            (it.blocks.into_iter().map(Ok).collect(), Vec::new(), it.certificate_count)
+        }
+    };
+    if decoded.is_empty() {
         return Err(InvalidLog::new(first_height, "the block is missing"));
     }
-    let decoded: Vec<_> = batch.blocks.into_par_iter().map(Block::decode).collect();
     let mut blocks = Vec::with_capacity(decoded.len());
     let (epochs, mut parent_hash) = (source.get_epochs(), parent.compute_hash());
     for (height, block) in (first_height..).zip(decoded) {
@@ -108,9 +135,9 @@ fn verify_batch(source: &Source, parent: &mut Header, batch: EncodedBatch) -> Re
         blocks.push(block);
     }
     let find_error = |certificate| verify_certificate(&epochs, &blocks, certificate).err();
-    match batch.certificates.par_iter().find_map_first(find_error) {
+    match certificates.par_iter().find_map_first(find_error) {
         Some(error) => Err(error),
-        None => Ok(BlockBatch { blocks, certificate_count: batch.certificates.len() as u64 }),
+        None => Ok(BlockBatch { blocks, certificate_count: verified_count + certificates.len() as u64 }),
     }
 }
 

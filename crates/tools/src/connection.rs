@@ -9,8 +9,10 @@ use attestlog_config::files::read_key;
 use attestlog_config::{ClusterDirectory, GenesisAccounts, load_epoch_chain};
 use attestlog_types::epoch::{Checkpoint, EpochChain};
 use attestlog_types::{Genesis, MAX_ENVELOPE_OPERATIONS, Permissions, SigningKey};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use tokio::runtime::{Builder, Runtime};
+
+use crate::source::{LocationArgument, Source, SourceArguments};
 
 #[derive(Args, Debug)]
 pub struct ClusterArguments {
@@ -21,7 +23,7 @@ pub struct ClusterArguments {
     checkpoint: CheckpointArguments,
 }
 
-#[derive(Args, Debug, Default)]
+#[derive(Args, Clone, Debug, Default)]
 pub struct CheckpointArguments {
     /// Refuse every history without this boundary from `epoch status` [default: the file `checkpoint` beside the
     /// genesis].
@@ -68,6 +70,49 @@ impl ClusterReadArguments {
     pub fn create_reader(&self) -> Result<Reader> {
         let reader = self.cluster.create_reader()?;
         Ok(self.min_height.map(|height| reader.with_min_height(height)).unwrap_or(reader))
+    }
+}
+
+/// For the reads that an archive can answer too.
+#[derive(Args, Debug)]
+#[command(group = ArgGroup::new("trust").required(true).multiple(true).args(["dir", "genesis"]))]
+pub struct PastReadArguments {
+    /// The cluster directory. It needs only genesis.json, addresses.toml and client/token.
+    #[arg(long, value_name = "DIRECTORY")]
+    dir: Option<PathBuf>,
+    /// Read an archive, a backup or a data directory instead of the nodes: a directory or s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<LocationArgument>,
+    /// The genesis file to verify --archive against [default: the one in --dir].
+    #[arg(long, value_name = "FILE", requires = "archive")]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    checkpoint: CheckpointArguments,
+    /// Wait for this height, instead of asking a quorum for the latest one. 0 reads what the reachable nodes
+    /// hold, which may be stale.
+    #[arg(long, value_name = "HEIGHT")]
+    min_height: Option<u64>,
+}
+
+impl PastReadArguments {
+    /// Returns `None` without `--archive`.
+    pub fn open_archive(&self) -> Result<Option<Source>> {
+        let arguments = SourceArguments {
+            dir: self.dir.clone(),
+            archive: self.archive.clone(),
+            genesis: self.genesis.clone(),
+            checkpoint: self.checkpoint.clone(),
+            min_height: self.min_height,
+            ..Default::default()
+        };
+        let source = self.archive.is_some().then(|| arguments.open_source()).transpose()?;
+        source.iter().try_for_each(Source::check_not_replaced).map(|()| source)
+    }
+
+    pub fn create_reader(&self) -> Result<Reader> {
+        let (dir, checkpoint) = (self.dir.clone().context("--dir is required")?, self.checkpoint.clone());
+        ClusterReadArguments { cluster: ClusterArguments { dir, checkpoint }, min_height: self.min_height }
+            .create_reader()
     }
 }
 

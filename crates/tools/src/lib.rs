@@ -22,6 +22,7 @@ mod renew;
 mod sink;
 mod source;
 mod state;
+mod stored_log;
 mod table;
 #[cfg(test)]
 mod test_log;
@@ -32,7 +33,10 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub use connection::create_runtime;
-pub use source::LocalLogs;
+pub use cutoff::{format_time, parse_time_us};
+pub use output::Progress;
+pub use source::{LocalLogs, LocationArgument, LogFormat, connect_store};
+pub use stored_log::StoredLog;
 
 #[derive(Debug, Subcommand)]
 pub enum ToolCommand {
@@ -42,7 +46,7 @@ pub enum ToolCommand {
     Import(import::ImportArguments),
     /// Stream verified log entries, rejections included, as JSON lines.
     Feed(feed::FeedArguments),
-    /// Verify the hash chain, blocks and certificates from the genesis on.
+    /// Verify the hash chain, blocks and certificates, from the genesis or from an earlier audit on.
     Audit(audit::AuditArguments),
     /// Verify a receipt, a balance proof, a statement or evidence of equivocation, offline.
     Verify(verify::VerifyArguments),

@@ -1,6 +1,7 @@
 //! Reports on standard output, and progress on standard error.
 
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use attestlog_api::json::{Time, encode_epoch_proofs};
@@ -93,4 +94,39 @@ pub fn create_progress_bar(length: u64, unit: &'static str) -> ProgressBar {
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} {msg}, {eta} left")
         .expect("the template is valid");
     ProgressBar::new(length).with_style(style).with_message(unit).with_finish(ProgressFinish::AndClear)
+}
+
+/// Draws a bar on a terminal, and otherwise logs a line now and then.
+pub struct Progress {
+    bar: ProgressBar,
+    verb: &'static str,
+    logged_count: AtomicU64,
+}
+
+impl Progress {
+    const LOG_INTERVAL_SECONDS: u64 = 10;
+
+    pub fn new(verb: &'static str, total: u64, unit: &'static str) -> Self {
+        Self { bar: create_progress_bar(total, unit), verb, logged_count: 0.into() }
+    }
+
+    pub fn advance(&self, count: u64) {
+        self.bar.inc(count);
+        let (bar, due_count) = (&self.bar, self.bar.elapsed().as_secs() / Self::LOG_INTERVAL_SECONDS);
+        if bar.is_hidden() && self.logged_count.fetch_max(due_count, Ordering::Relaxed) < due_count {
+            tracing::info!(
+                "{} {} of {} {}",
+                self.verb,
+                bar.position(),
+                bar.length().unwrap_or(0),
+                bar.message()
+            );
+        }
+    }
+
+    pub fn set_counts(&self, finished_count: u64, total: u64) {
+        self.bar.set_length(total);
+        self.bar.set_position(finished_count);
+        self.advance(0);
+    }
 }

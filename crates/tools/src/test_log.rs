@@ -47,6 +47,8 @@ pub struct TestLog {
     pub states: Vec<TestState>,
     /// The height of the state that the source serves, if any.
     pub served_height: Option<u64>,
+    /// Ascending.
+    pub snapshot_heights: Vec<u64>,
 }
 
 pub fn create_cluster() -> TestCluster {
@@ -165,9 +167,15 @@ impl LogAccess for TestLog {
             BlockSelector::Latest => self.blocks.len() as u64,
             BlockSelector::Height(height) => height,
             // Deliberately one block early for a time that equals a timestamp.
-            BlockSelector::TimeUs(time_us) => (time_us - GENESIS_TIMESTAMP_US - 1) / BLOCK_INTERVAL_US,
+            BlockSelector::TimeUs(time_us) => {
+                (time_us - GENESIS_TIMESTAMP_US).saturating_sub(1) / BLOCK_INTERVAL_US
+            }
             BlockSelector::Position(_) => unreachable!("no offline tool selects by position"),
         };
+        if height == 0 {
+            let header = *create_cluster().genesis.get_header();
+            return Ok(FinalityProof { header, descendants: Vec::new(), certificate: None });
+        }
         let certificate = self.certificates.get(height as usize - 1).context("not final")?.clone();
         Ok(FinalityProof {
             header: self.get_header(height),
@@ -186,14 +194,32 @@ impl LogAccess for TestLog {
     }
 
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {
-        let Some(height) = self.served_height else { return Ok(None) };
+        self.served_height.map(|height| self.offer_state(height)).transpose()
+    }
+
+    fn open_snapshot(&self, max_height: u64) -> Result<Option<OfferedState<'_>>> {
+        self.snapshot_heights
+            .iter()
+            .rfind(|height| **height <= max_height)
+            .map(|it| self.offer_state(*it))
+            .transpose()
+    }
+
+    fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
+        Ok(self.snapshot_heights.clone())
+    }
+}
+
+impl TestLog {
+    fn offer_state(&self, height: u64) -> Result<OfferedState<'_>> {
         let TestState { manifest, chunks, .. } = &self.states[height as usize - 1];
-        Ok(Some(OfferedState {
+        Ok(OfferedState {
             finality: self.read_finality(BlockSelector::Height(height))?,
             manifest: manifest.clone(),
+            concurrent_chunk_count: 1,
             read_chunk: Box::new(|index| {
                 Ok(chunks.iter().find(|chunk| chunk.index == index).unwrap().clone())
             }),
-        }))
+        })
     }
 }

@@ -24,7 +24,7 @@ def find_faults():
         submit_transfer(1)
         run_command("backup", NODE, "--output=first_backup")
         if not IS_CONTROL:
-            flip_bit(Path("first_backup", PROOF_NAME))
+            flip_bit(next(Path("first_backup").glob("links/*")))
             flip_bit(Path("cluster/data", NODE, PROOF_NAME))
         faults = []
         for source in ["--archive=first_backup", f"--node={NODE}"]:

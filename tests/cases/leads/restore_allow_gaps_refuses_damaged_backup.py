@@ -21,7 +21,7 @@ def find_faults():
         )
         cluster.run_command("backup", NODE, "--output=backup")
         cluster.stop_all()
-        path = min(cluster.root.glob("backup/segments/*.segment"))
+        path = min(cluster.root.glob("backup/logs/*/tails/*"))
         path.unlink() if IS_CONTROL else flip_bit(path, path.stat().st_size // 2)
         shutil.rmtree(cluster.get_data_directory(NODE))
         result = cluster.run_command("restore", NODE, "--input=backup", "--allow-gaps", check=False)

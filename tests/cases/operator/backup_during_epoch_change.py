@@ -36,7 +36,7 @@ def select_backup(cluster, executor):
         backups = functools.reduce(operator.iadd, executor.map(create_backups, ["observer-0", "verifier-1"]), [])
         boundary_height = int(change.result()["checkpoint"].split(":")[1])
         for path, height in backups:
-            if height < boundary_height and len(list(path.glob("epochs/*.proof"))) == epoch:
+            if height < boundary_height and len(list(path.glob("links/*"))) == epoch:
                 print(
                     f"change {epoch}: {path.name} ends at height {height}, and holds the proof of boundary "
                     f"{boundary_height}"

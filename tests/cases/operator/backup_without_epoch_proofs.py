@@ -24,7 +24,7 @@ def find_faults():
         result = cluster.run_command("backup", "observer-0", "--output", backup, check=IS_CONTROL)
         if result.returncode != 0:
             return []
-        proof_count = len(list(backup.glob("epochs/*.proof")))
+        proof_count = len(list(backup.glob("links/*")))
         audit_status = cluster.run_command("audit", "--archive", backup, "--replay", check=False).returncode
         summary = f"backup exited with 0 and copied {proof_count} of 1 epoch proofs, audit exited with {audit_status}"
         print(summary)

@@ -1,13 +1,14 @@
 """`restore --allow-gaps` of the only backup must give a cluster that starts, also if its newest blocks are damaged.
 
-The backup is pruned, and one bit of its last segment, which lies above the snapshot, is flipped. With `--control` it is
-intact.
+The backup is pruned, and one bit of its last span of blocks, which lies above the snapshot, is flipped. With
+`--control` it is intact.
 """
 
 import shutil
 import signal
+import time
 
-from case_support import IS_CONTROL, poll_until, run_case, wait_until
+from case_support import IS_CONTROL, poll_until, run_case
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster, flip_bit
 
 NODE = "verifier-0"
@@ -23,21 +24,19 @@ def find_faults():
         cluster.stop_process(NODE, signal.SIGTERM)
         cluster.start_all()
         payment = cluster.commit_transfer()
-
-        def is_sealed():
-            return max(int(path.name.split("-")[1]) for path in cluster.list_segments(NODE)) >= payment["height"]
-
-        wait_until(is_sealed, 60, "the payment is not sealed")
+        # A span of blocks ends with the first certificate after a second.
+        time.sleep(3)
         cluster.commit_transfer()
         cluster.run_command("backup", NODE, "--output=backup")
         cluster.stop_all(signal.SIGKILL)
-        path = max(cluster.root.glob("backup/segments/*.segment"))
+        [path] = cluster.root.glob("backup/logs/*/tails/*")
         if not IS_CONTROL:
-            flip_bit(path, 9)
+            flip_bit(path, path.stat().st_size - 300)
         for name in cluster.nodes:
             shutil.rmtree(cluster.get_data_directory(name))
             summary = cluster.run_json_command("restore", name, "--input=backup", "--allow-gaps")
         print(summary)
+        assert IS_CONTROL or summary["height"] < summary["source_height"]
         for name in cluster.verifiers:
             cluster.run_command("recover", name, "--accept-risk")
         for name in [*cluster.nodes, "gateway"]:

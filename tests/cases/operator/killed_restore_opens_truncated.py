@@ -29,7 +29,8 @@ def find_faults():
         )
         assert (restore.returncode == 0) == IS_CONTROL
         if cluster.run_command("cluster", "start", "observer-0", check=IS_CONTROL).returncode != 0:
-            return []
+            summary = cluster.run_json_command("restore", "observer-0", "--input=backup")
+            return [] if summary == backup else [f"the repeated restore gives {summary}, expected {backup}"]
         cluster.start_nodes(cluster.list_nodes("sequencer"))
         for name in cluster.list_nodes("verifier"):
             report = cluster.run_json_command(

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_config::ClusterDirectory;
+use attestlog_tools::LocationArgument;
 use clap::{Args, Subcommand};
 
 use files::{read_approvals, read_proposal, write_approvals, write_proposal};
@@ -86,8 +87,8 @@ enum RecoverCommand {
     },
     /// Print the entries of an earlier data directory, backup or archive that the recovered log lacks, as JSON lines.
     ListLost {
-        #[arg(value_name = "DIRECTORY")]
-        replaced_log: PathBuf,
+        #[arg(value_name = "LOCATION")]
+        replaced_log: LocationArgument,
         /// The cluster directory.
         #[arg(long)]
         dir: PathBuf,
@@ -105,8 +106,8 @@ struct Exclusions {
 #[derive(Args)]
 struct ReportArguments {
     /// An earlier data directory, backup or archive, in which to look for lost entries. Repeatable.
-    #[arg(long, value_name = "DIRECTORY")]
-    replaced_log: Vec<PathBuf>,
+    #[arg(long, value_name = "LOCATION")]
+    replaced_log: Vec<LocationArgument>,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -151,7 +152,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
             summary.print_completion(report.json, &names)
         }
         RecoverCommand::ListLost { replaced_log, dir } => {
-            lost_entries::print_lost_entries(&ClusterDirectory::open(dir)?, replaced_log)
+            lost_entries::print_lost_entries(&ClusterDirectory::open(dir)?, &replaced_log.parse()?)
         }
     }
 }

@@ -1,11 +1,12 @@
 //! Surveys the cluster, and makes a proposal from the result.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use attestlog_archive::Location;
 use attestlog_config::ClusterDirectory;
 use attestlog_recovery::{KeptLog, RecoveryRequest, Survey, store_disk_nonce};
+use attestlog_tools::LocationArgument;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::recovery::DiskNonce;
 use attestlog_types::{NodeIndex, Role};
@@ -124,7 +125,7 @@ impl Session {
     }
 
     /// Looks for lost entries in `replaced_logs`, and in the logs and archives of the excluded nodes.
-    pub fn summarize(&self, kept: &KeptLog, replaced_logs: &[PathBuf]) -> Result<Summary> {
+    pub fn summarize(&self, kept: &KeptLog, replaced_logs: &[LocationArgument]) -> Result<Summary> {
         let request = kept.create_request(Vec::new(), read_time_us(&self.directory)?);
         let mut summary = Summary::from_request(&self.directory, &request, replaced_logs)?;
         for name in self.survey.get_excluded_names() {
@@ -133,7 +134,7 @@ impl Session {
             let archive = archive.map(|path| self.directory.get_path().join(path));
             for path in self.directory.get_data_directory(name).into_iter().chain(archive) {
                 // Most of these directories are absent or damaged.
-                let _ = summary.add_replaced_log(&path);
+                let _ = summary.add_replaced_log(&Location::Directory(path));
             }
             self.survey
                 .find_report(name)

@@ -1,14 +1,15 @@
 //! Tells the operator what a recovery keeps and loses, and when to pay again.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use attestlog_api::json::LogEntry;
+use attestlog_archive::Location;
 use attestlog_config::ClusterDirectory;
 use attestlog_recovery::{KeptLog, RecoveryRequest, Survey};
+use attestlog_tools::LocationArgument;
 use attestlog_types::entry::EntryFields;
 use attestlog_types::recovery::RecoveryApproval;
 use attestlog_types::wire::LoggedEntry;
@@ -16,7 +17,7 @@ use attestlog_types::{Genesis, Header, IncarnationId};
 use serde_json::json;
 
 use super::local_nodes::read_time_us;
-use super::lost_entries::{iter_lost_entries, open_replaced_log};
+use super::lost_entries::open_replaced_log;
 use crate::output::{print_json, print_line};
 
 pub const NOT_NEEDED: &str = "a quorum of the verifiers can vote, so the log needs no recovery. Start every node; the others rejoin by themselves";
@@ -53,7 +54,7 @@ impl Summary {
     pub fn from_request(
         directory: &ClusterDirectory,
         request: &RecoveryRequest,
-        replaced_logs: &[PathBuf],
+        replaced_logs: &[LocationArgument],
     ) -> Result<Self> {
         let mut summary = Self {
             genesis: request.epochs.get_genesis().clone(),
@@ -70,7 +71,7 @@ impl Summary {
             stakes: (0, request.epochs.get_latest().get_total_stake()),
             has_quorum: false,
         };
-        replaced_logs.iter().try_for_each(|path| summary.add_replaced_log(path))?;
+        replaced_logs.iter().try_for_each(|location| summary.add_replaced_log(&location.parse()?))?;
         Ok(summary)
     }
 
@@ -108,13 +109,15 @@ impl Summary {
         }
     }
 
-    pub fn add_replaced_log(&mut self, path: &Path) -> Result<()> {
-        let (log, head) = open_replaced_log(path, self.genesis.clone())?;
-        self.add_replaced_head(&path.display().to_string(), &head);
-        // The listing ends at a block that is pruned or damaged.
-        let entries =
-            iter_lost_entries(&log, self.last_header.get_end_position()).map_while(Result::ok).flatten();
-        let entries = Vec::from_iter(entries.take(MAX_LISTED_ENTRIES));
+    pub fn add_replaced_log(&mut self, location: &Location) -> Result<()> {
+        let (log, mut entries) = (open_replaced_log(location, self.genesis.clone())?, Vec::new());
+        self.add_replaced_head(&location.to_string(), &log.head);
+        // The listing also ends at a block that is pruned or damaged.
+        _ = log.visit_entries(self.last_header.get_end_position(), |entry| {
+            entries.push(entry);
+            ensure!(entries.len() < MAX_LISTED_ENTRIES, "the listing is full");
+            Ok(())
+        });
         if entries.len() > self.lost_entries.len() {
             self.lost_entries = entries;
         }

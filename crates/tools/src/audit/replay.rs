@@ -9,14 +9,16 @@ use attestlog_ledger::{ExecutionError, ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::{
     Block, Currency, EnvelopeSpan, Genesis, Header, OperationKind, PublicKey, ResultCode, SignatureBatch,
 };
-use rayon::ThreadPoolBuilder;
+use rayon::ThreadPool;
 use rayon::prelude::*;
 
+use super::periods::Period;
+use super::start_state::load_ledger;
 use crate::chain::InvalidLog;
 use crate::source::Source;
 
 /// A check of the state reads every account, so it waits for one entry for each this many accounts.
-const ACCOUNTS_PER_ENTRY_BETWEEN_CHECKS: u64 = 4;
+pub const ACCOUNTS_PER_ENTRY_BETWEEN_CHECKS: u64 = 4;
 /// Signatures in one batch verification, which spans blocks because live blocks are small.
 const SIGNATURE_BATCH_SIZE: usize = 512;
 
@@ -31,7 +33,7 @@ pub struct Replayer {
     ledger: Ledger,
     /// By signer index, revoked signers included. The ledger checks that a signer is active.
     signer_keys: Vec<PublicKey>,
-    genesis_totals: BTreeMap<Currency, i128>,
+    initial_totals: BTreeMap<Currency, i128>,
     /// The last header at which the state was checked.
     verified_header: Header,
     /// From this height on, `delta_hash` and `state_root` are checked at every block.
@@ -40,28 +42,35 @@ pub struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(source: &Source, head: &Header, every_root_height: u64) -> Result<Self> {
-        let genesis = &source.genesis;
-        let thread_pool = Some(Arc::new(ThreadPoolBuilder::new().build()?));
-        let config = LedgerConfig { hash_seed: rand::random(), thread_pool, ..Default::default() };
-        let mut read_result = Ok(());
-        let accounts = source
-            .read_genesis_accounts()?
-            .map_while(|account| account.map_err(|error| read_result = Err(error)).ok());
-        let ledger = Ledger::from_accounts(genesis.clone(), config, accounts);
-        read_result?;
-        let ledger = ledger?;
+    pub fn new(
+        source: &Source,
+        period: &Period,
+        thread_pool: Arc<ThreadPool>,
+        every_root_height: u64,
+    ) -> Result<Self> {
+        let config =
+            LedgerConfig { hash_seed: rand::random(), thread_pool: Some(thread_pool), ..Default::default() };
+        let ledger = load_ledger(source, period, config)?;
         Ok(Self {
-            signer_keys: genesis.signers.iter().map(|signer| signer.public_key).collect(),
-            genesis_totals: ledger.compute_currency_totals(),
-            verified_header: *genesis.get_header(),
+            signer_keys: ledger
+                .read_manifest(period.start.height)?
+                .signers
+                .iter()
+                .map(|it| it.public_key)
+                .collect(),
+            initial_totals: ledger.compute_currency_totals(),
+            verified_header: period.start,
             ledger,
             every_root_height,
-            head_height: head.height,
+            head_height: period.end.height,
         })
     }
 
-    pub fn into_currency_totals(self) -> BTreeMap<Currency, String> {
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn format_currency_totals(&self) -> BTreeMap<Currency, String> {
         let totals = self.ledger.compute_currency_totals();
         totals.into_iter().map(|(currency, total)| (currency, total.to_string())).collect()
     }
@@ -96,7 +105,7 @@ impl Replayer {
         let (verified_height, height) = (self.verified_header.height, tip.height);
         ensure!(self.ledger.verify_state_root().is_ok(), StateMismatch { verified_height, height });
         for (currency, total) in self.ledger.compute_currency_totals() {
-            let expected = self.genesis_totals.get(&currency).copied().unwrap_or(0);
+            let expected = self.initial_totals.get(&currency).copied().unwrap_or(0);
             let describe_problem =
                 || format!("the balances in {currency} total {total}, expected {expected}");
             ensure!(total == expected, InvalidLog::new(height, describe_problem()));

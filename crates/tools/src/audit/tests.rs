@@ -1,15 +1,18 @@
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::testing::TestCluster;
-use attestlog_types::{BlockBody, BlockContents, Certificate, Phase, ResultCode, Vote};
+use attestlog_types::{Block, BlockBody, BlockContents, Certificate, Phase, ResultCode, Vote};
 
 use super::*;
 use crate::test_log::{TestLog, create_cluster};
 
 const BLOCK_COUNT: u64 = 12;
-const CHAIN_ONLY: AuditOptions = AuditOptions { replay: false, every_root: false, chain_head: None };
-const REPLAY: AuditOptions = AuditOptions { replay: true, ..CHAIN_ONLY };
-const EVERY_ROOT: AuditOptions = AuditOptions { every_root: true, ..REPLAY };
+const CHAIN_ONLY: AuditOptions =
+    AuditOptions { replay: false, every_root: false, chain_head: None, resume: None, from: None, jobs: None };
+const REPLAY: AuditOptions =
+    AuditOptions { replay: true, every_root: false, chain_head: None, resume: None, from: None, jobs: None };
+const EVERY_ROOT: AuditOptions =
+    AuditOptions { replay: true, every_root: true, chain_head: None, resume: None, from: None, jobs: None };
 
 /// Returns the height that the audit names, or `None` if it passes.
 fn find_failed_height(cluster: &TestCluster, log: &TestLog, options: AuditOptions) -> Option<u64> {
@@ -17,7 +20,7 @@ fn find_failed_height(cluster: &TestCluster, log: &TestLog, options: AuditOption
 }
 
 fn find_failed_height_of_source(source: &Source, options: AuditOptions) -> Option<u64> {
-    let error = audit_log(source, options).err()?;
+    let error = audit_log(source, &options).err()?;
     Some(error.downcast_ref::<InvalidLog>().unwrap_or_else(|| panic!("no height in: {error:#}")).height)
 }
 
@@ -57,7 +60,7 @@ fn honest_log_passes_in_every_mode() {
     let cluster = create_cluster();
     let source = TestLog::generate(&cluster, BLOCK_COUNT).into_source(&cluster);
     for options in [CHAIN_ONLY, REPLAY, EVERY_ROOT] {
-        let report = audit_log(&source, options).unwrap();
+        let report = audit_log(&source, &options).unwrap();
         assert_eq!((report.head.height, report.certificate_count), (BLOCK_COUNT, BLOCK_COUNT));
         let total = report.currency_totals.map(|totals| totals[&Currency::TEST].clone());
         assert_eq!(total.as_deref(), options.replay.then_some("20000000"));
@@ -157,5 +160,78 @@ fn block_before_the_start_time_of_its_incarnation_is_found() {
         }
         let source = log.into_recovered_source(epochs);
         assert_eq!(find_failed_height_of_source(&source, REPLAY), expected);
+    }
+}
+
+fn truncate_log(log: &TestLog, height: usize) -> TestLog {
+    TestLog { blocks: log.blocks[..height].into(), ..log.clone() }
+}
+
+#[test]
+fn parallel_replay_reports_what_a_single_one_does() {
+    let cluster = create_cluster();
+    let log = TestLog::generate(&cluster, BLOCK_COUNT);
+    let audit = |log: TestLog, options| {
+        let report = audit_log(&log.into_source(&cluster), &options).unwrap();
+        (report.from_height, report.certificate_count, report.envelope_count, report.currency_totals)
+    };
+    // The snapshot of height 5 has a signer that the genesis lacks, and that signs the next blocks.
+    let archived = TestLog { snapshot_heights: vec![2, 5, 9, BLOCK_COUNT], ..log.clone() };
+    for job_count in [1, 4] {
+        let options = AuditOptions { jobs: NonZero::new(job_count), ..REPLAY };
+        assert_eq!(audit(archived.clone(), options), audit(log.clone(), REPLAY));
+    }
+    let options = AuditOptions { from: Some(Cutoff::Height(7)), ..REPLAY };
+    assert_eq!(audit(archived, options).0, 5);
+}
+
+#[test]
+fn failed_audit_records_only_the_periods_before_the_first_wrong_block() {
+    let (cluster, directory) = (create_cluster(), tempfile::tempdir().unwrap());
+    let log = TestLog { snapshot_heights: vec![2, 5, 9], ..TestLog::generate(&cluster, BLOCK_COUNT) };
+    let options =
+        AuditOptions { resume: Some(directory.path().join("audit.json")), jobs: NonZero::new(4), ..REPLAY };
+    let mut damaged = log.clone();
+    (damaged.blocks[7], damaged.blocks[10]) = (log.blocks[0].clone(), log.blocks[0].clone());
+    assert_eq!(find_failed_height(&cluster, &damaged, options.clone()), Some(8));
+    assert_eq!(audit_log(&log.into_source(&cluster), &options).unwrap().from_height, 5);
+}
+
+#[test]
+fn resumed_audit_continues_each_depth_from_its_own_height() {
+    let (cluster, directory) = (create_cluster(), tempfile::tempdir().unwrap());
+    let (log, path) = (TestLog::generate(&cluster, BLOCK_COUNT), directory.path().join("audit.json"));
+    let resume = |height, options| {
+        let options = AuditOptions { resume: Some(path.clone()), ..options };
+        audit_log(&truncate_log(&log, height).into_source(&cluster), &options)
+            .map(|report| report.from_height)
+    };
+    assert_eq!(resume(3, CHAIN_ONLY).unwrap(), 0);
+    assert_eq!(resume(5, REPLAY).unwrap(), 0);
+    assert_eq!(resume(6, CHAIN_ONLY).unwrap(), 5);
+    assert_eq!(resume(8, REPLAY).unwrap(), 5);
+    assert_eq!(resume(8, REPLAY).unwrap(), 8);
+    assert_eq!(resume(7, CHAIN_ONLY).unwrap_err().downcast::<InvalidLog>().unwrap().height, 8);
+    assert_eq!(resume(9, EVERY_ROOT).unwrap(), 0);
+
+    let state_path = path.with_added_extension("state");
+    let mut state = std::fs::read(&state_path).unwrap();
+    *state.last_mut().unwrap() ^= 1;
+    std::fs::write(&state_path, state).unwrap();
+    assert!(resume(10, REPLAY).unwrap_err().to_string().contains("audit.json.state"));
+    std::fs::remove_file(state_path).unwrap();
+    assert_eq!(resume(10, REPLAY).unwrap(), 0);
+}
+
+#[test]
+fn resumed_audit_exposes_a_replaced_log_and_a_later_forgery() {
+    let cluster = create_cluster();
+    let log = TestLog::generate(&cluster, BLOCK_COUNT);
+    let forged = forge_log(&cluster, |height, parts| parts.state_root.0[0] ^= u8::from(height >= 8));
+    for (audited_height, options, expected) in [(9, CHAIN_ONLY, 9), (6, REPLAY, 8)] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = AuditOptions { resume: Some(directory.path().join("audit.json")), ..options };
+        assert_eq!(find_failed_height(&cluster, &truncate_log(&log, audited_height), options.clone()), None);
+        assert_eq!(find_failed_height(&cluster, &forged, options), Some(expected));
     }
 }

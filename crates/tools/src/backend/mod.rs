@@ -1,5 +1,6 @@
 //! Commands that submit or read one thing.
 
+mod archived;
 mod reads;
 mod signers;
 mod submit;
@@ -11,7 +12,7 @@ use attestlog_types::{AccountKind, Action, Currency, FreezeDirection, TransferId
 use clap::{Args, Subcommand};
 
 pub use reads::describe_balance;
-use reads::{HistoryArguments, ReadArguments};
+use reads::{HistoryArguments, PastArguments, ReadArguments};
 use signers::{SignerCommand, run_signer_command};
 pub use submit::KeyArguments;
 use submit::{LabeledArguments, OperationArguments};
@@ -90,7 +91,7 @@ pub enum BackendCommand {
     Lookup {
         id: TransferId,
         #[command(flatten)]
-        common: ReadArguments,
+        common: PastArguments,
     },
     /// Print a verified balance. With --json it includes the proof.
     Balance {
@@ -110,7 +111,7 @@ pub enum BackendCommand {
         #[command(flatten)]
         common: ReadArguments,
     },
-    /// Print one page of an account's entries. It needs an observer.
+    /// Print one page of an account's entries.
     History(HistoryArguments),
 }
 

@@ -1,16 +1,19 @@
 //! Prints the outcome of an id, an account, a hold or a page of history.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use attestlog_api::IdState;
 use attestlog_api::json::{AccountFields, Hex, LogEntry, OpenHold, ResultBuilder, StatementDocument, Time};
-use attestlog_client::renew_receipt;
+use attestlog_client::{HistoryPage, renew_receipt};
 use attestlog_types::statement::Subject;
 use attestlog_types::{AccountState, Header, TransferId};
 use clap::Args;
 use serde_json::{Value, json};
 
+use super::archived;
 use super::submit::prepare_report;
-use crate::connection::ClusterReadArguments;
+use crate::connection::{ClusterReadArguments, PastReadArguments};
 use crate::cutoff::parse_time_us;
 use crate::output::OutputArguments;
 
@@ -18,6 +21,14 @@ use crate::output::OutputArguments;
 pub struct ReadArguments {
     #[command(flatten)]
     cluster: ClusterReadArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(Args, Debug)]
+pub struct PastArguments {
+    #[command(flatten)]
+    cluster: PastReadArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
@@ -37,10 +48,10 @@ pub struct HistoryArguments {
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     limit: u32,
     /// Ask this verifier or observer alone. Its entries are verified, but not that it lists all of them.
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", conflicts_with = "archive")]
     node: Option<String>,
     #[command(flatten)]
-    common: ReadArguments,
+    common: PastArguments,
 }
 
 /// Returns the fields of `GET /v1/accounts/{id}`, and the time of the height.
@@ -53,7 +64,12 @@ pub fn describe_balance(state: &AccountState, header: &Header) -> Value {
     report
 }
 
-pub async fn print_lookup(id: TransferId, arguments: &ReadArguments) -> Result<()> {
+pub async fn print_lookup(id: TransferId, arguments: &PastArguments) -> Result<()> {
+    if let Some(source) = arguments.cluster.open_archive()? {
+        let state = archived::look_up_id(&source, id)?;
+        let result = ResultBuilder::default().describe_state(id, &state, true);
+        return arguments.output.print_proof(&prepare_report(result, arguments.output), &source.get_epochs());
+    }
     let reader = arguments.cluster.create_reader()?;
     let (mut results, detail) = reader.lookup_ids_with_detail(&[id]).await?;
     let state = IdState::from(results.remove(0));
@@ -106,6 +122,24 @@ pub async fn print_statement(subject: Subject, arguments: &ReadArguments) -> Res
 pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
     let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
     ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
+    let page = match arguments.common.cluster.open_archive()? {
+        Some(source) => archived::read_history(
+            &source,
+            arguments.account,
+            times_us,
+            arguments.from,
+            arguments.limit as usize,
+        )?,
+        None => fetch_history(arguments, times_us).await?,
+    };
+    let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();
+    arguments
+        .common
+        .output
+        .print_report(&json!({"height": page.height, "entries": entries, "next": page.next_position}))
+}
+
+async fn fetch_history(arguments: &HistoryArguments, times_us: Range<u64>) -> Result<HistoryPage> {
     let mut reader = arguments.common.cluster.create_reader()?;
     if let Some(name) = &arguments.node {
         let node = reader
@@ -116,11 +150,5 @@ pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
             .with_context(|| format!("there is no node {name:?}"))?;
         reader = reader.with_pinned_node(node);
     }
-    let page =
-        reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?;
-    let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();
-    arguments
-        .common
-        .output
-        .print_report(&json!({"height": page.height, "entries": entries, "next": page.next_position}))
+    Ok(reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?)
 }

@@ -8,7 +8,7 @@ use attestlog_types::{AccountState, Currency, FreezeDirection, Header};
 use serde::Serialize;
 
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
-use crate::output::create_progress_bar;
+use crate::output::Progress;
 use crate::source::Source;
 use crate::state::{ChunkFile, StateFile, Turnover};
 use crate::table::{Column, ColumnType, Value};
@@ -131,7 +131,7 @@ fn visit_accounts(
     mut visit: impl FnMut(&mut Export, &AccountState, Turnover) -> Result<()>,
 ) -> Result<()> {
     let mut missing_ids = export.accounts.clone();
-    let progress = create_progress_bar(state.get_account_count(), "accounts");
+    let progress = Progress::new("exported", state.get_account_count(), "accounts");
     for index in 0..state.get_chunk_count() {
         let accounts = state.read_states(index)?;
         let turnovers =
@@ -143,7 +143,7 @@ fn visit_accounts(
                 visit(export, account_state, turnover)?;
             }
         }
-        progress.inc(accounts.len() as u64);
+        progress.advance(accounts.len() as u64);
     }
     match missing_ids.first() {
         Some(id) => bail!("account {id} does not exist at height {}", state.get_height()),

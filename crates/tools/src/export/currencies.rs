@@ -127,7 +127,7 @@ impl AccountTable {
                 .push(id);
             slot += 1;
         };
-        let offer = match source.open_snapshot()? {
+        let offer = match source.open_snapshot(u64::MAX)? {
             Some(snapshot) => Some(snapshot),
             None => source.open_state()?,
         };

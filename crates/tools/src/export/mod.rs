@@ -22,7 +22,7 @@ use crate::output::{ChainPoint, OutputArguments};
 use crate::source::{Source, SourceArguments};
 use crate::table::{Column, TableWriter, Value};
 pub use balances::{export_balances, export_statement};
-use period_start::PeriodStart;
+pub use period_start::PeriodStart;
 pub use transfers::export_transfers;
 
 #[derive(Debug, Subcommand)]

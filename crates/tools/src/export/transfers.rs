@@ -10,7 +10,7 @@ use super::currencies::CurrencyResolver;
 use super::period_start::PeriodStart;
 use super::{Export, ExportSummary, ExportTarget, serialize_decimal};
 use crate::entry_row::{ENTRY_COLUMNS, build_entry_row};
-use crate::output::create_progress_bar;
+use crate::output::Progress;
 use crate::source::Source;
 
 /// Control totals over one currency's transfers and captures that were committed or rejected.
@@ -68,7 +68,7 @@ pub fn export_transfers(
     let start = start.into();
     let mut export = Export::create(target, &ENTRY_COLUMNS)?;
     let (mut totals, mut resolver) = (Totals::default(), CurrencyResolver::new(source, end));
-    let progress = create_progress_bar(end.height - start.get_height(), "blocks");
+    let progress = Progress::new("exported", end.height - start.get_height(), "blocks");
     start.scan_blocks(source, end, |batch| {
         let (mut entries, mut sources) = (Vec::new(), Vec::new());
         for block in &batch.blocks {
@@ -84,7 +84,7 @@ pub fn export_transfers(
             totals.add_entry(&logged.entry, currency);
             export.write_row(&build_entry_row(logged, &currency))?;
         }
-        progress.inc(batch.blocks.len() as u64);
+        progress.advance(batch.blocks.len() as u64);
         Ok(())
     })?;
     export.finish(Some(start), end, totals)

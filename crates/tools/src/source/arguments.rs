@@ -3,15 +3,19 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use attestlog_archive::Location;
 use attestlog_config::ClusterDirectory;
 use attestlog_config::files::read_secret;
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::token::derive_read_token;
 use clap::{ArgGroup, Args};
 
-use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
 use super::http::HttpAccess;
 use super::local::LocalLogs;
+use super::location::{LocationArgument, LogFormat};
+use super::objects::ObjectAccess;
+use super::segments::SegmentAccess;
 use super::{LogAccess, REPLACED_CAUSE, Source};
 use crate::connection::CheckpointArguments;
 
@@ -32,9 +36,9 @@ pub struct SourceArguments {
     /// Read the HTTP API of a node or gateway.
     #[arg(long, conflicts_with = "archive")]
     pub url: Option<String>,
-    /// Read an archive, a backup or a data directory.
-    #[arg(long, value_name = "DIRECTORY")]
-    pub archive: Option<PathBuf>,
+    /// Read an archive, a backup or a data directory: a directory or s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "LOCATION")]
+    pub archive: Option<LocationArgument>,
     /// The genesis file to verify against [default: the one in --dir].
     #[arg(long, value_name = "FILE")]
     pub genesis: Option<PathBuf>,
@@ -86,7 +90,10 @@ impl SourceArguments {
                     )?) as _,
                 )
             }
-            (_, Some(path), ..) => name_archive(path, ArchiveAccess::open(path, genesis.clone())?),
+            (_, Some(location), ..) => {
+                let location = location.parse()?;
+                (location.to_string(), open_location(&location, &epochs)?)
+            }
             (_, _, Some(directory), Some(name)) => {
                 open_node(&LocalLogs { directory, epochs: &epochs }, name, min_height)?
             }
@@ -122,7 +129,14 @@ impl SourceArguments {
     }
 }
 
-fn name_archive(path: &Path, archive: ArchiveAccess) -> NamedAccess {
+pub fn open_location(location: &Location, epochs: &EpochChain) -> Result<Box<dyn LogAccess>> {
+    Ok(match LogFormat::detect(location, epochs.get_genesis().get_cluster_id())? {
+        LogFormat::Segments(path) => Box::new(SegmentAccess::open(&path, epochs.get_genesis().clone())?),
+        LogFormat::Objects(archive) => Box::new(ObjectAccess::open(archive, epochs)?),
+    })
+}
+
+fn name_archive(path: &Path, archive: SegmentAccess) -> NamedAccess {
     (path.display().to_string(), Box::new(archive))
 }
 
@@ -149,7 +163,7 @@ fn open_cluster(logs: &LocalLogs, min_height: Option<u64>) -> Result<NamedAccess
     let path = logs.find_longest_log()?;
     tracing::warn!("no node is ready; reading {}, the longest log on this machine", path.display());
     let archive = match min_height {
-        Some(_) => ArchiveAccess::open_data_directory(&path, logs.epochs.get_genesis().clone())?,
+        Some(_) => SegmentAccess::open_data_directory(&path, logs.epochs.get_genesis().clone())?,
         None => logs.open_fresh_log(&path, None)?,
     };
     Ok(name_archive(&path, archive))

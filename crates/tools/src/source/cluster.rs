@@ -115,6 +115,7 @@ impl LogAccess for ClusterAccess {
         Ok(Some(OfferedState {
             finality: state.finality.clone(),
             manifest: state.manifest.clone(),
+            concurrent_chunk_count: 1,
             read_chunk: Box::new(move |index| {
                 Ok(self.runtime.block_on(self.reader.read_chunk(&state, index))?)
             }),

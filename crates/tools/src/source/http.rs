@@ -151,6 +151,7 @@ impl LogAccess for HttpAccess {
         Ok(Some(OfferedState {
             finality: state.finality.clone(),
             manifest: state.manifest.clone(),
+            concurrent_chunk_count: 1,
             read_chunk: Box::new(move |index| Ok(self.run_read(|| self.reader.read_chunk(&state, index))?)),
         }))
     }

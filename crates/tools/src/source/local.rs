@@ -12,8 +12,8 @@ use attestlog_types::epoch::{EpochChain, Member};
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
 use attestlog_types::{Committee, Header};
 
-use super::archive::ArchiveAccess;
 use super::cluster::ClusterAccess;
+use super::segments::SegmentAccess;
 use super::{LogAccess, REPLACED_CAUSE};
 
 const DISK_TIMEOUT: Duration = Duration::from_millis(MAX_WAIT_MS as u64);
@@ -32,7 +32,7 @@ impl LocalLogs<'_> {
         for (_, node) in self.epochs.get_latest().iter_members() {
             let path = self.directory.get_data_directory(&node.name)?;
             if path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
-                let access = ArchiveAccess::open(&path, self.epochs.get_genesis().clone())
+                let access = SegmentAccess::open(&path, self.epochs.get_genesis().clone())
                     .with_context(|| format!("cannot read {}; --node selects another node", node.name))?;
                 candidates.push((access.is_complete(), access.get_final_height(), path));
             }
@@ -49,7 +49,7 @@ impl LocalLogs<'_> {
     }
 
     /// Opens the data directory at `path` once it has reached `min_height`, or as it is after the timeout.
-    pub(super) fn open_log_at(&self, path: &Path, min_height: u64) -> Result<ArchiveAccess> {
+    pub(super) fn open_log_at(&self, path: &Path, min_height: u64) -> Result<SegmentAccess> {
         self.wait_for_log(path, DISK_TIMEOUT, |head| head.height >= min_height)
     }
 
@@ -60,7 +60,7 @@ impl LocalLogs<'_> {
         &self,
         path: &Path,
         cluster: Option<&ClusterAccess>,
-    ) -> Result<ArchiveAccess> {
+    ) -> Result<SegmentAccess> {
         let position = self.find_fresh_position(cluster);
         let timeout = if cluster.is_some() { DISK_TIMEOUT } else { Duration::ZERO };
         let min_position = *position.as_ref().unwrap_or(&0);
@@ -112,7 +112,7 @@ impl LocalLogs<'_> {
     }
 
     /// Fails if a recovery that `cluster` or this directory knows has replaced the last block of `archive`.
-    fn check_survival(&self, archive: &ArchiveAccess, cluster: Option<&ClusterAccess>) -> Result<()> {
+    fn check_survival(&self, archive: &SegmentAccess, cluster: Option<&ClusterAccess>) -> Result<()> {
         let epochs = cluster.map_or_else(|| self.epochs.clone(), ClusterAccess::get_epochs);
         ensure!(!archive.is_head_replaced(&epochs), REPLACED_CAUSE);
         Ok(())
@@ -124,12 +124,12 @@ impl LocalLogs<'_> {
         path: &Path,
         timeout: Duration,
         is_sufficient: impl Fn(&Header) -> bool,
-    ) -> Result<ArchiveAccess> {
+    ) -> Result<SegmentAccess> {
         let deadline = Instant::now() + timeout;
         loop {
             // Before the opening, which can take longer than `timeout` by itself.
             let is_last_attempt = Instant::now() >= deadline;
-            let archive = ArchiveAccess::open_data_directory(path, self.epochs.get_genesis().clone())?;
+            let archive = SegmentAccess::open_data_directory(path, self.epochs.get_genesis().clone())?;
             if is_last_attempt || is_sufficient(&archive.get_final_header()) {
                 return Ok(archive);
             }

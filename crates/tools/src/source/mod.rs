@@ -1,12 +1,15 @@
 //! Where the tools read the log from. Nothing that a source returns is trusted until it is verified.
 
-mod archive;
 mod arguments;
 mod cluster;
 mod http;
 mod local;
+mod location;
+mod objects;
+mod segments;
+mod stored;
 
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
@@ -19,13 +22,17 @@ use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::tables::TableId;
 use attestlog_types::wire::BlockSelector;
-use attestlog_types::{Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header};
+use attestlog_types::{
+    Certificate, Currency, CurrencySource, FinalityProof, Genesis, Header, RangeReceipt, TransferId,
+};
 use bytes::Bytes;
+use rayon::prelude::*;
 
-pub use arguments::SourceArguments;
+pub use arguments::{SourceArguments, open_location};
 pub use local::LocalLogs;
+pub use location::{LocationArgument, LogFormat, connect_store};
 
-use crate::chain::InvalidLog;
+use crate::chain::{BlockBatch, InvalidLog};
 
 /// How many bytes of blocks one request over the network asks for.
 const REQUEST_BYTES: u32 = 4 << 20;
@@ -57,7 +64,9 @@ impl EncodedBatch {
 pub struct OfferedState<'a> {
     pub finality: FinalityProof,
     pub manifest: StateManifest,
-    pub read_chunk: Box<dyn Fn(u32) -> Result<StateChunk> + 'a>,
+    /// 1 keeps the load on a node low.
+    pub concurrent_chunk_count: usize,
+    pub read_chunk: Box<dyn Fn(u32) -> Result<StateChunk> + Sync + 'a>,
 }
 
 /// Access to a log. It need verify nothing.
@@ -81,6 +90,16 @@ pub trait LogAccess: Send + Sync {
     /// Returns at least one block after `parent` and none above `last_height`, in bounded memory.
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch>;
 
+    /// Like `read_batch`, from a source that verifies each block and certificate as it decodes them. Others return `None`.
+    fn read_decoded_batch(&self, _parent: &Header, _last_height: u64) -> Result<Option<BlockBatch>> {
+        Ok(None)
+    }
+
+    /// Returns the outcome of `id`, with a verified Merkle proof, if an index finds it. `None` proves nothing.
+    fn find_receipt(&self, _id: &TransferId) -> Result<Option<RangeReceipt>> {
+        Ok(None)
+    }
+
     /// Adds the epochs and recoveries that the source has shown so far.
     fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()>;
 
@@ -103,9 +122,19 @@ pub trait LogAccess: Send + Sync {
         Ok(None)
     }
 
-    /// Returns a stored state, which may be old, or `None` if the source has none.
-    fn open_snapshot(&self) -> Result<Option<OfferedState<'_>>> {
+    /// Like `open_state`, and returns the nearest to `target` of several.
+    fn open_state_near(&self, _target: &Header) -> Result<Option<OfferedState<'_>>> {
+        self.open_state()
+    }
+
+    /// Returns the latest stored state up to `max_height`, or `None` if the source has none.
+    fn open_snapshot(&self, _max_height: u64) -> Result<Option<OfferedState<'_>>> {
         Ok(None)
+    }
+
+    /// Returns the ascending heights of the stored states that divide the log into days.
+    fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
+        Ok(Vec::new())
     }
 
     /// Resolves `sources`, which are of verified blocks, with a proof of each account. Returns `None` if the
@@ -114,9 +143,9 @@ pub trait LogAccess: Send + Sync {
         Ok(None)
     }
 
-    /// Checks the stored bytes that no hash or signature covers, such as indexes. Skips the rest once
+    /// Checks the stored bytes of `heights` that no hash or signature covers, such as indexes. Skips the rest once
     /// `is_cancelled` is set.
-    fn verify_checksums(&self, _is_cancelled: &AtomicBool) -> Result<()> {
+    fn verify_checksums(&self, _heights: RangeInclusive<u64>, _is_cancelled: &AtomicBool) -> Result<()> {
         Ok(())
     }
 }
@@ -202,15 +231,20 @@ impl Source {
         table: TableId,
         mut consume: impl FnMut(u32, StateChunk) -> Result<()>,
     ) -> Result<()> {
-        // One request at a time keeps the load on the node low.
-        for number in 0..offer.manifest.get_table(table).1.len() {
-            let index = ChunkId::Table(table, number).get_index();
+        let read_chunk = |number: &usize| {
+            let index = ChunkId::Table(table, *number).get_index();
             let chunk = (offer.read_chunk)(index)?;
             ensure!(
                 chunk.index == index && offer.manifest.matches_chunk(&chunk),
                 self.describe_mismatch(offer, &format!("state chunk {index}"))
             );
-            consume(number as u32, chunk)?;
+            Ok((*number as u32, chunk))
+        };
+        for numbers in
+            Vec::from_iter(0..offer.manifest.get_table(table).1.len()).chunks(offer.concurrent_chunk_count)
+        {
+            let chunks = numbers.par_iter().map(read_chunk).collect::<Result<Vec<_>>>()?;
+            chunks.into_iter().try_for_each(|(number, chunk)| consume(number, chunk))?;
         }
         Ok(())
     }
@@ -244,9 +278,14 @@ impl Source {
         self.epochs.lock().expect("a panic aborts the process").clone()
     }
 
+    pub fn check_not_replaced(&self) -> Result<()> {
+        ensure!(!self.is_replaced, "{}: {REPLACED_CAUSE}", self.name);
+        Ok(())
+    }
+
     /// Returns all epochs that the source knows, which reach the checkpoint.
     pub fn fetch_latest_epochs(&self) -> Result<EpochChain> {
-        ensure!(!self.is_replaced, "{}: {REPLACED_CAUSE}", self.name);
+        self.check_not_replaced()?;
         self.read_finality(BlockSelector::Latest)?;
         let epochs = self.fetch_epochs()?;
         Ok(epochs.check_checkpoint_reached().map(|()| epochs)?)

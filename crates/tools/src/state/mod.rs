@@ -23,6 +23,7 @@ pub use chunk_file::ChunkFile;
 use chunk_file::get_first_slot;
 
 use crate::chain::scan_chain;
+use crate::output::Progress;
 use crate::source::{OfferedState, Source};
 
 /// Changes are applied to the file when they name this many accounts, which take about 200 MB.
@@ -48,7 +49,7 @@ impl StateFile {
             account_count: 0,
             signers: source.genesis.signers.clone(),
         };
-        match source.open_state()? {
+        match source.open_state_near(target)? {
             Some(offer) => state.download(source, offer, directory)?,
             None => state.load_genesis(source)?,
         }
@@ -121,7 +122,9 @@ impl StateFile {
             let changes = std::mem::take(changes);
             if is_forward { self.apply_changes(&changes, turnovers) } else { self.undo_changes(&changes) }
         };
+        let progress = Progress::new("read", end.height - start.height, "blocks");
         scan_chain(source, start, end, |batch| {
+            progress.advance(batch.blocks.len() as u64);
             batch.blocks.iter().try_for_each(|block| {
                 changes.add_block(block);
                 if changes.count_accounts() < MAX_CHANGED_ACCOUNTS {

@@ -1,5 +1,4 @@
-//! Writes an executed, signed and certified log over simulated days, for measuring reads of the past at sizes that a live
-//! cluster would take hours to reach. DIRECTORY becomes a data directory, and also gets its `genesis.json`.
+//! The generator, which the tests of the commands share.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,7 +23,7 @@ const FEE_ACCOUNT: u64 = 1;
 const MERCHANT_COUNT: f64 = 100_000.0;
 
 #[derive(Parser)]
-struct Arguments {
+pub struct Arguments {
     directory: PathBuf,
     #[arg(long, default_value_t = 40_000_000)]
     accounts: u64,
@@ -58,9 +57,8 @@ fn generate_transfer(time_ms: u64, account_count: u64) -> Operation {
     Operation::new_transfer(id, random.random_range(1..=account_count), credit, amount)
 }
 
-fn main() -> Result<()> {
-    let arguments = Arguments::parse();
-    let Arguments { ref directory, accounts, transfers, block_size, envelope_size, .. } = arguments;
+pub fn generate_log(arguments: &Arguments) -> Result<()> {
+    let Arguments { ref directory, accounts, transfers, block_size, envelope_size, .. } = *arguments;
     let cluster = &TestCluster::new(&[1; 31], 4, accounts);
     let (genesis, file_system) = (&cluster.genesis, Arc::new(RealFileSystem));
     let thread_pool = Some(Arc::new(rayon::ThreadPoolBuilder::new().build()?));

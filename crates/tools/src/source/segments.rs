@@ -1,11 +1,11 @@
-//! Reads an archive, a backup or a node's data directory.
+//! Reads a node's data directory, or an archive or a backup of release 0.3.0 or earlier.
 
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use attestlog_storage::{LogReader, StorageError, open_archive};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::stored_proof::StoredProof;
@@ -14,6 +14,7 @@ use attestlog_types::{FinalityProof, Genesis, Header};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
+use super::stored::{self, create_pruned_error};
 use super::{EncodedBatch, LogAccess, OfferedState};
 use crate::chain::{IncompleteLog, InvalidLog};
 
@@ -23,7 +24,7 @@ const SPANS_PER_BATCH: usize = 32;
 const SPAN_ENTRIES: u64 = 32_768;
 const MAX_SPAN_BLOCKS: u64 = 2048;
 
-pub struct ArchiveAccess {
+pub struct SegmentAccess {
     reader: LogReader,
     /// Why the last block must not be taken for the cluster's head.
     head_error: Option<String>,
@@ -31,7 +32,7 @@ pub struct ArchiveAccess {
     may_backfill: bool,
 }
 
-impl ArchiveAccess {
+impl SegmentAccess {
     pub fn open(path: &Path, genesis: Arc<Genesis>) -> Result<Self> {
         let reader = open_archive(path, genesis).map_err(convert_error)?;
         Ok(Self { reader, head_error: None, may_backfill: false })
@@ -92,14 +93,9 @@ impl ArchiveAccess {
     fn convert_read_error(&self, error: StorageError) -> anyhow::Error {
         let pruned_height = self.reader.get_pruned_height();
         let (height, problem) = match error {
-            StorageError::NotHeld { height } if height <= pruned_height => (
-                height,
-                format!(
-                    "retention has pruned height {height}, and this log begins at height {}; read the node's archive, or a \
-                 node without retention",
-                    pruned_height + 1
-                ),
-            ),
+            StorageError::NotHeld { height } if height <= pruned_height => {
+                return create_pruned_error(height, pruned_height + 1).into();
+            }
             StorageError::NotHeld { height } if self.may_backfill => (
                 height,
                 format!(
@@ -113,26 +109,19 @@ impl ArchiveAccess {
     }
 
     fn find_height(&self, selector: BlockSelector) -> Result<u64> {
-        let final_height = self.get_final_height();
-        let height = match selector {
-            BlockSelector::Latest => match &self.head_error {
-                Some(error) => bail!("{error}"),
-                None => Some(final_height),
-            },
-            BlockSelector::Height(height) => Some(height),
-            BlockSelector::Position(position) => self.reader.find_height_by_position(position)?,
-            BlockSelector::TimeUs(time_us) => {
-                let next_height = self.reader.find_height_by_time(time_us.saturating_add(1))?;
-                next_height.map(|height| height.saturating_sub(1))
-            }
-        };
-        let height = height.with_context(|| format!("the log ends at height {final_height}"))?;
-        ensure!(height <= final_height, "height {height} is above the final height, {final_height}");
-        Ok(height)
+        if let (BlockSelector::Latest, Some(error)) = (selector, &self.head_error) {
+            bail!("{error}");
+        }
+        stored::select_height(
+            selector,
+            self.get_final_height(),
+            |position| Ok(self.reader.find_height_by_position(position)?),
+            |time_us| Ok(self.reader.find_height_by_time(time_us)?),
+        )
     }
 }
 
-impl LogAccess for ArchiveAccess {
+impl LogAccess for SegmentAccess {
     fn read_finality(&self, selector: BlockSelector) -> Result<FinalityProof> {
         self.reader
             .read_finality_proof(self.find_height(selector)?)
@@ -144,32 +133,19 @@ impl LogAccess for ArchiveAccess {
     }
 
     fn is_head_replaced(&self, epochs: &EpochChain) -> bool {
-        let (own_epochs, head) = (self.reader.get_epochs(), self.get_final_header());
-        let is_newer = own_epochs.get_lineage().find_later_proofs(epochs.get_incarnation()).is_ok();
-        !is_newer && epochs.get_lineage().check_head_survival(own_epochs.get_lineage(), &head).is_err()
+        stored::is_head_replaced(&self.reader.get_epochs(), &self.get_final_header(), epochs)
     }
 
     fn update_epochs(&self, epochs: &mut EpochChain) -> Result<()> {
-        let own_epochs = self.reader.get_epochs();
-        let is_newer = own_epochs.get_incarnation() != epochs.get_incarnation()
-            || own_epochs.get_latest().epoch > epochs.get_latest().epoch;
-        let result = if is_newer { epochs.merge_links(own_epochs.get_links(0)) } else { Ok(()) };
-        let find_height =
-            || own_epochs.get_proof(epochs.get_latest().epoch).map_or(0, |it| it.boundary.height);
-        Ok(result.map_err(|error| InvalidLog::new(find_height(), error))?)
+        stored::merge_own_epochs(&self.reader.get_epochs(), epochs)
     }
 
-    /// A backup may end before its epoch's boundary, so only a checkpoint makes the link a requirement.
     fn read_boundary_link(&self, epochs: &EpochChain, height: u64) -> Result<Option<FinalityProof>> {
-        epochs.get_required_checkpoint().map(|_| Ok(self.renew_finality(epochs, height)?.proof)).transpose()
+        stored::read_required_link(self, epochs, height)
     }
 
     fn renew_finality(&self, epochs: &EpochChain, height: u64) -> Result<StoredProof<FinalityProof>> {
-        let read_header = |height| self.reader.read_header(height).map_err(|error| error.to_string());
-        epochs
-            .link_to_boundary(height, read_header)
-            .map(StoredProof::without_renewal)
-            .map_err(anyhow::Error::msg)
+        stored::link_to_boundary(epochs, height, |height| Ok(self.reader.read_header(height)?))
     }
 
     fn read_batch(&self, parent: &Header, last_height: u64) -> Result<EncodedBatch> {
@@ -183,17 +159,20 @@ impl LogAccess for ArchiveAccess {
         Ok(batch)
     }
 
-    fn open_snapshot(&self) -> Result<Option<OfferedState<'_>>> {
-        let Some(snapshot) = self.reader.open_latest_snapshot()? else { return Ok(None) };
+    fn open_snapshot(&self, max_height: u64) -> Result<Option<OfferedState<'_>>> {
+        let Some(snapshot) = self.reader.open_snapshot_up_to(max_height.min(self.get_final_height()))? else {
+            return Ok(None);
+        };
         Ok(Some(OfferedState {
             finality: self.read_finality(BlockSelector::Height(snapshot.get_header().height))?,
             manifest: snapshot.get_manifest().clone(),
+            concurrent_chunk_count: 1,
             read_chunk: Box::new(move |index| Ok(snapshot.read_chunk(index)?)),
         }))
     }
 
-    fn verify_checksums(&self, is_cancelled: &AtomicBool) -> Result<()> {
-        let tasks = self.reader.list_checksum_tasks(0);
+    fn verify_checksums(&self, heights: RangeInclusive<u64>, is_cancelled: &AtomicBool) -> Result<()> {
+        let tasks = self.reader.list_checksum_tasks(*heights.start());
         let remaining_tasks = tasks.par_iter().filter(|_| !is_cancelled.load(Ordering::Relaxed));
         // These threads mostly wait for the disk, so they must not occupy the pool that verifies blocks.
         let pool = ThreadPoolBuilder::new().build()?;
