@@ -1,7 +1,7 @@
 # Damaged memory in the remembered ids, the key filter or an index
 
-**Found by** reading (K20, K44). Not changed: each effect is that of one faulty node, which the protocol tolerates. The code was read for this.
-Unit tests in `id_bucket.rs` and `keys/filter.rs` of `crates/ledger` show that one flipped bit hides an id or a key, and are expected to fail.
+**Found by** reading (K20, K44). At first not changed: each effect is that of one faulty node, which the protocol tolerates. The code was read for this.
+The ids and the keys have had checksums since; see [key-filter.md](key-filter.md#checksums).
 
 | Damage | Effect on that node | Why it goes no further |
 | --- | --- | --- |

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_ledger::{Ledger, LedgerConfig, PreparedChunk, StateBuilder, map_in_pool};
+use attestlog_replica::{attach_snapshot_runs, convert_stored_run};
 use attestlog_storage::{Snapshot, SnapshotWriter, StorageError};
 use attestlog_types::NodeIndex;
 use attestlog_types::state::{StateChunk, StateManifest};
@@ -148,7 +149,11 @@ impl StateAssembly {
                 self.reject_chunk(peer, index, requests);
             }
         }
-        Ok(written?)
+        written?;
+        for (index, _) in unwritten {
+            self.builder.attach_run(index, || convert_stored_run(self.writer.open_chunk(index)));
+        }
+        Ok(())
     }
 
     /// Requests the chunks that nobody was asked for, and after those the overdue ones.
@@ -173,7 +178,7 @@ impl StateAssembly {
     }
 
     /// Commits the snapshot and returns the ledger, whose id window is empty.
-    pub fn finish_state(mut self, config: &LedgerConfig) -> Result<(Box<Target>, Box<Ledger>), CatchUpError> {
+    pub fn finish_state(mut self, resources: &Resources) -> Result<(Box<Target>, Box<Ledger>), CatchUpError> {
         write_chunks(&mut self.writer, &self.unwritten_chunks)?;
         let ledger = Box::new(self.builder.finish(self.target.header)?);
         // These came from this node's memory or disk.
@@ -181,10 +186,12 @@ impl StateAssembly {
             let encode_chunk = |index| {
                 ledger.read_chunk(self.target.header.height, index).map(|chunk| (index, chunk.encode()))
             };
-            let chunks = map_in_pool(config.thread_pool.as_deref(), indexes.to_vec(), encode_chunk);
+            let chunks =
+                map_in_pool(resources.ledger_config.thread_pool.as_deref(), indexes.to_vec(), encode_chunk);
             write_chunks(&mut self.writer, &chunks.into_iter().collect::<Result<Vec<_>, _>>()?)?;
         }
         self.writer.commit()?;
+        attach_snapshot_runs(&ledger, &resources.snapshots, self.target.header.height);
         Ok((self.target, ledger))
     }
 
@@ -211,6 +218,7 @@ fn copy_matching_chunks(snapshot: &Snapshot, builder: &mut StateBuilder, config:
             if builder.add_prepared_chunk(chunk).is_err() {
                 snapshot.report_damage(index);
             }
+            builder.attach_run(index, || convert_stored_run(snapshot.open_chunk(index)));
         }
     }
 }

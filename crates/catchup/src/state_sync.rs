@@ -270,7 +270,7 @@ impl StateSync {
         requests.finish_download();
         self.phase = match std::mem::replace(&mut self.phase, Phase::INITIAL) {
             Phase::State { assembly, .. } => {
-                let (target, ledger) = assembly.finish_state(&resources.ledger_config)?;
+                let (target, ledger) = assembly.finish_state(resources)?;
                 resources.maintenance.check_sync_target(&target.header)?;
                 tracing::info!(height = target.header.height, "stored the state; downloading the id window");
                 Phase::Window(WindowDownload::new(target, ledger, requests.get_now_us()))

@@ -16,7 +16,7 @@ use crate::registry::Registry;
 use crate::state::State;
 use crate::table::{Table, Tables};
 use crate::tree::{StateTree, Trees};
-use crate::{Ledger, LedgerConfig, MAX_ACCOUNTS, StateError};
+use crate::{Ledger, LedgerConfig, MAX_ACCOUNTS, RunBytes, StateError};
 
 /// Returns the manifest of a new state.
 ///
@@ -190,10 +190,18 @@ impl StateBuilder {
             }
             Some(((root, _), ChunkId::KeyRun(run))) => {
                 let key_run = key_run.filter(|key_run| key_run.root == root);
-                key_run.map(|key_run| self.keys.add_run(run, cells, key_run)).is_some()
+                key_run.map(|key_run| self.keys.add_run(run, key_run)).is_some()
             }
         };
         if is_valid { Ok(()) } else { Err(StateError::InvalidChunk { index }) }
+    }
+
+    /// If the chunk `index` has been added and is a full run of keys, frees its memory, and reads it from what
+    /// `open_chunk` returns instead. See `Ledger::attach_runs`.
+    pub fn attach_run(&mut self, index: u32, open_chunk: impl FnOnce() -> Option<Box<dyn RunBytes>>) {
+        if let Some(ChunkId::KeyRun(run)) = ChunkId::from_index(index, &self.manifest.tables.keys) {
+            self.keys.attach_run(run, open_chunk);
+        }
     }
 
     /// Returns the ledger at the final block `header`. Its id window is empty; see `Ledger::restore_ids`.
@@ -219,7 +227,7 @@ impl StateBuilder {
         }
         tables.iter().for_each(|(id, table)| trees.open_tree(id).rebuild_upper_levels(&table.cells, &config));
         let state = State::new(tables, keys.finish(), manifest.tables.keys, &config)?;
-        let mut key_hasher = KeyHasher::new(&state.keys, &config);
+        let mut key_hasher = KeyHasher::new(&state.keys);
         let version = Version {
             header,
             hash: header.compute_hash(),

@@ -5,8 +5,6 @@ use std::sync::Arc;
 use attestlog_types::hash::VectorWidth;
 use rayon::ThreadPool;
 
-use crate::RunStore;
-
 /// Both paths run the same rules and give the same results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ExecutionPath {
@@ -38,8 +36,6 @@ pub struct LedgerConfig {
     pub hash_seed: [u64; 4],
     /// Speeds up building a state and updating the tree for large blocks.
     pub thread_pool: Option<Arc<ThreadPool>>,
-    /// Takes the full runs of idempotency keys. Without it they stay in memory, at 16 bytes a key.
-    pub run_store: Option<Arc<dyn RunStore>>,
     pub vector_width: VectorWidth,
     pub stage_observer: Option<StageObserver>,
     #[cfg(feature = "fault-injection")]
@@ -51,7 +47,6 @@ impl Default for LedgerConfig {
         Self {
             hash_seed: [0; 4],
             thread_pool: None,
-            run_store: None,
             vector_width: VectorWidth::detect(),
             stage_observer: None,
             #[cfg(feature = "fault-injection")]

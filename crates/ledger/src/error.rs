@@ -63,6 +63,17 @@ pub enum ReadError {
     DamagedState { height: u64, part: &'static str, slot: u64 },
 }
 
+/// Memory or a stored run that does not match its checksum, or cannot be read. It becomes `ReadError::DamagedState`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ChecksumError;
+
+impl ChecksumError {
+    #[inline(always)]
+    pub fn require(is_intact: bool) -> Result<(), Self> {
+        if is_intact { Ok(()) } else { Err(Self) }
+    }
+}
+
 /// Why a state could not be built.
 #[derive(Debug, thiserror::Error)]
 pub enum StateError {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use attestlog_types::tables::{Cell, TableId};
-use attestlog_types::{Account, Operation, TransferId};
+use attestlog_types::{Account, KeyHash, Operation, TransferId};
 
 use crate::store::StateStore;
 use crate::{ExecutionPath, Ledger};
@@ -63,6 +63,16 @@ impl Ledger {
     /// Like `corrupt_account_index`, for an open hold.
     pub fn corrupt_hold_index(&mut self, id: TransferId, corrupt: impl FnOnce(&mut u64)) -> bool {
         self.state.get_mut().side_index.corrupt_hold_entry(id.as_bytes(), corrupt)
+    }
+
+    /// Flips `bit`, which is below 128, of the first remembered id of the 64 ms that hold the time of `id`.
+    pub fn corrupt_remembered_id(&mut self, id: TransferId, bit: u32) -> bool {
+        self.ids.get_mut().corrupt_first_entry(&id, bit)
+    }
+
+    /// Flips `bit`, which is below 1,536, of the first bucket of the key filter that may hold `key`.
+    pub fn corrupt_key_filter(&mut self, key: KeyHash, bit: usize) {
+        self.state.get_mut().keys.corrupt_filter(key.0.first_chunk().expect("a key has a fingerprint"), bit);
     }
 
     /// Like `corrupt_account`, for the cell `index` of any table.

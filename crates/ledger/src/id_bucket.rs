@@ -1,17 +1,22 @@
 //! The remembered ids of one 64 ms interval: a list in the order of insertion, and a hash index into it.
 //!
 //! A new id touches the list only at its end. The index is a quarter of its size, so it mostly stays in the cache.
+//! An entry has a checksum and a cell a parity bit, so a lookup that a flipped bit could mislead fails instead.
 
+use crate::error::ChecksumError;
 use crate::keyed_hash::{KeyedHasher, get_next_cell, scale_hash};
 use crate::memory::prefetch;
 
 /// A bucket covers `2^BUCKET_TIME_BITS` milliseconds of id time.
 pub(crate) const BUCKET_TIME_BITS: u32 = 6;
 
-/// An entry is the 80-bit key and the low 48 bits of the log position.
+/// An entry is the 80-bit key, an 8-bit checksum and the low 40 bits of the log position.
 const KEY_SHIFT: u32 = 48;
-const POSITION_MASK: u64 = (1 << KEY_SHIFT) - 1;
+const CHECKSUM_SHIFT: u32 = 40;
+const POSITION_MASK: u64 = (1 << CHECKSUM_SHIFT) - 1;
 const EMPTY_CELL: u32 = 0;
+/// Makes the number of set bits of a cell even.
+const PARITY_BIT: u32 = 1 << 31;
 const EXPECTED_LOAD_PERCENT: usize = 50;
 const MAX_LOAD_PERCENT: usize = 80;
 
@@ -42,6 +47,19 @@ impl BucketKey {
     }
 }
 
+#[inline(always)]
+fn encode_entry(key_bits: u128, position: u64) -> u128 {
+    // It covers the whole position, and so the bits that `IdBucket::max_position` supplies.
+    let folded = key_bits as u64 ^ (key_bits >> 64) as u64 ^ position;
+    let checksum = [32, 16, 8].into_iter().fold(folded, |folded, shift| folded ^ folded >> shift) & 0xff;
+    key_bits << KEY_SHIFT | u128::from(checksum << CHECKSUM_SHIFT | position & POSITION_MASK)
+}
+
+#[inline(always)]
+fn has_even_parity(cell: u32) -> bool {
+    cell.count_ones().is_multiple_of(2)
+}
+
 /// Pages of released buckets. Lists of every length are made of equal pages, so any of them can be reused.
 #[derive(Default)]
 pub(crate) struct PagePool(Vec<Page>);
@@ -63,7 +81,7 @@ impl PagePool {
 pub(crate) struct IdBucket {
     pages: Vec<Page>,
     len: usize,
-    /// Linear probing. The bits of `number_mask` hold an entry's 1-based number, and the others bits of its hash.
+    /// Linear probing. The bits of `number_mask` hold an entry's 1-based number, and those up to `PARITY_BIT` its hash.
     cells: Vec<u32>,
     number_mask: u32,
     /// The highest position in the bucket. It supplies the bits that entries omit.
@@ -93,49 +111,63 @@ impl IdBucket {
         prefetch(&self.cells, self.get_home(key), 1);
     }
 
-    pub fn find_position(&self, key: BucketKey) -> Option<u64> {
-        self.find_entry(key).ok().map(|entry| self.decode_position(entry))
+    pub fn find_position(&self, key: BucketKey) -> Result<Option<u64>, ChecksumError> {
+        Ok(self.probe_key(key)?.ok())
     }
 
     /// Adds `key` unless it is present, and returns whether it was added. Requires `can_insert(1)`.
     #[inline(always)]
-    pub fn insert(&mut self, key: BucketKey, position: u64, pool: &mut PagePool) -> bool {
-        let Err(cell_index) = self.find_entry(key) else { return false };
+    pub fn insert(
+        &mut self,
+        key: BucketKey,
+        position: u64,
+        pool: &mut PagePool,
+    ) -> Result<bool, ChecksumError> {
+        let Err(cell_index) = self.probe_key(key)? else { return Ok(false) };
         if self.len == self.pages.len() * PAGE_ENTRY_COUNT {
             self.pages.push(pool.allocate_page());
         }
         self.set_cell(cell_index, key, self.len);
-        self.push_entry(key.bits << KEY_SHIFT | u128::from(position & POSITION_MASK));
+        self.push_entry(encode_entry(key.bits, position));
         self.max_position = self.max_position.max(position);
-        true
+        Ok(true)
     }
 
-    /// Builds the index again, with room for `expected_len` ids.
-    pub fn resize_index(&mut self, expected_len: usize, hasher: &KeyedHasher) {
+    /// Builds the index again, with room for `expected_len` ids. After an error it lacks ids.
+    pub fn resize_index(&mut self, expected_len: usize, hasher: &KeyedHasher) -> Result<(), ChecksumError> {
         let cell_count = expected_len.max(self.len) * 100 / EXPECTED_LOAD_PERCENT + 1;
-        self.number_mask = u32::MAX >> u32::try_from(cell_count).expect("under 2^31 ids").leading_zeros();
+        self.number_mask = u32::MAX >> i32::try_from(cell_count).expect("under 2^30 ids").leading_zeros();
         self.cells = vec![EMPTY_CELL; cell_count];
         for offset in 0..self.len {
-            let key = BucketKey::from_bits(self.get_entry(offset) >> KEY_SHIFT, hasher);
-            if let Err(cell_index) = self.find_entry(key) {
+            let key = BucketKey::from_bits(self.read_entry(offset)?.0, hasher);
+            if let Err(cell_index) = self.probe_key(key)? {
                 self.set_cell(cell_index, key, offset);
             }
         }
+        Ok(())
     }
 
-    /// Removes the ids at `position` and above.
-    pub fn truncate(&mut self, position: u64, hasher: &KeyedHasher) {
+    /// Removes the ids at `position` and above. After an error the bucket lacks others too.
+    pub fn truncate(&mut self, position: u64, hasher: &KeyedHasher) -> Result<(), ChecksumError> {
         let (old_len, mut max_position) = (std::mem::take(&mut self.len), 0);
         for offset in 0..old_len {
             let entry = self.get_entry(offset);
-            if self.decode_position(entry) < position {
-                max_position = max_position.max(self.decode_position(entry));
+            if let (_, entry_position) = self.decode_entry(entry)?
+                && entry_position < position
+            {
+                max_position = max_position.max(entry_position);
                 self.push_entry(entry);
             }
         }
         self.max_position = max_position;
         self.pages.truncate(self.len.div_ceil(PAGE_ENTRY_COUNT));
-        self.resize_index(old_len, hasher);
+        self.resize_index(old_len, hasher)
+    }
+
+    /// Flips `bit` of the entry at `offset`, as a memory error would.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn corrupt_entry(&mut self, offset: usize, bit: u32) {
+        self.pages[offset / PAGE_ENTRY_COUNT][offset % PAGE_ENTRY_COUNT] ^= 1 << bit;
     }
 
     #[inline(always)]
@@ -152,7 +184,13 @@ impl IdBucket {
 
     #[inline(always)]
     fn set_cell(&mut self, cell_index: usize, key: BucketKey, entry_offset: usize) {
-        self.cells[cell_index] = key.hash as u32 & !self.number_mask | (entry_offset as u32 + 1);
+        let cell = key.hash as u32 & self.get_hash_mask() | (entry_offset as u32 + 1);
+        self.cells[cell_index] = if has_even_parity(cell) { cell } else { cell | PARITY_BIT };
+    }
+
+    #[inline(always)]
+    fn get_hash_mask(&self) -> u32 {
+        !(self.number_mask | PARITY_BIT)
     }
 
     #[inline(always)]
@@ -160,25 +198,35 @@ impl IdBucket {
         scale_hash((key.hash >> 32) as u32, self.cells.len())
     }
 
-    /// Returns the entry of `key`, or else the index of the empty cell that ends its probe sequence.
+    /// Returns the position of `key`, or else the index of the empty cell that ends its probe sequence.
     #[inline(always)]
-    fn find_entry(&self, key: BucketKey) -> Result<u128, usize> {
-        let mut index = self.get_home(key);
+    fn probe_key(&self, key: BucketKey) -> Result<Result<u64, usize>, ChecksumError> {
+        let (mut index, mut passed_cells) = (self.get_home(key), 0);
         while let cell @ 1.. = self.cells[index] {
-            if (cell ^ key.hash as u32) & !self.number_mask == 0 {
-                let entry = self.get_entry((cell & self.number_mask) as usize - 1);
-                if entry >> KEY_SHIFT == key.bits {
-                    return Ok(entry);
-                }
+            if (cell ^ key.hash as u32) & self.get_hash_mask() == 0
+                && let (bits, position) =
+                    self.read_entry(((cell & self.number_mask) as usize).wrapping_sub(1))?
+                && bits == key.bits
+            {
+                return Ok(Ok(position));
             }
+            passed_cells ^= cell;
             index = get_next_cell(index, self.cells.len());
         }
-        Err(index)
+        ChecksumError::require(has_even_parity(passed_cells)).map(|()| Err(index))
     }
 
-    /// Positions in one bucket are logged within one id window, so they differ by far less than 2^48.
-    fn decode_position(&self, entry: u128) -> u64 {
-        self.max_position - (self.max_position.wrapping_sub(entry as u64) & POSITION_MASK)
+    /// Returns the key's bits and the position. `offset` may come from a damaged cell.
+    fn read_entry(&self, offset: usize) -> Result<(u128, u64), ChecksumError> {
+        ChecksumError::require(offset < self.len)?;
+        self.decode_entry(self.get_entry(offset))
+    }
+
+    /// Positions in one bucket are logged within one id window, so they differ by far less than 2^40.
+    fn decode_entry(&self, entry: u128) -> Result<(u128, u64), ChecksumError> {
+        let distance = self.max_position.wrapping_sub(entry as u64) & POSITION_MASK;
+        let (bits, position) = (entry >> KEY_SHIFT, self.max_position.wrapping_sub(distance));
+        ChecksumError::require(encode_entry(bits, position) == entry).map(|()| (bits, position))
     }
 }
 
@@ -186,36 +234,63 @@ impl IdBucket {
 mod tests {
     use super::*;
 
+    fn create_hasher() -> KeyedHasher {
+        KeyedHasher::new([1; 4])
+    }
+
+    /// Gives the keys consecutive positions.
+    fn create_bucket(keys: &[BucketKey], first_position: u64) -> IdBucket {
+        let (mut bucket, mut pool) = (IdBucket::default(), PagePool::default());
+        bucket.resize_index(keys.len(), &create_hasher()).unwrap();
+        for (&key, position) in keys.iter().zip(first_position..) {
+            assert_eq!(bucket.insert(key, position, &mut pool), Ok(true));
+            assert_eq!(bucket.insert(key, position + 1, &mut pool), Ok(false));
+        }
+        bucket
+    }
+
     #[test]
     fn ids_that_differ_in_one_stored_bit_are_distinct_and_keep_large_positions() {
-        let (hasher, mut pool) = (KeyedHasher::new([1; 4]), PagePool::default());
-        let stored_bits = (0..62).chain(64..76).chain(80..80 + BUCKET_TIME_BITS);
+        let (hasher, stored_bits) = (create_hasher(), (0..62).chain(64..76).chain(80..80 + BUCKET_TIME_BITS));
         let keys: Vec<_> =
             stored_bits.map(|bit| 1 << bit).chain([0]).map(|id| BucketKey::from_uuid(id, &hasher)).collect();
         let first_position = (1 << 50) - 40;
-        let mut bucket = IdBucket::default();
-        bucket.resize_index(keys.len(), &hasher);
+        let mut bucket = create_bucket(&keys, first_position);
+        bucket.truncate(first_position + 60, &hasher).unwrap();
+        bucket.resize_index(1000, &hasher).unwrap();
         for (&key, position) in keys.iter().zip(first_position..) {
-            assert!(bucket.insert(key, position, &mut pool));
-            assert!(!bucket.insert(key, position + 1, &mut pool));
-        }
-        bucket.truncate(first_position + 60, &hasher);
-        bucket.resize_index(1000, &hasher);
-        for (&key, position) in keys.iter().zip(first_position..) {
-            assert_eq!(bucket.find_position(key), (position < first_position + 60).then_some(position));
+            assert_eq!(bucket.find_position(key), Ok((position < first_position + 60).then_some(position)));
         }
     }
 
-    /// Known issue: an entry has no checksum. See `journal/bug-damaged-memory-of-ids-and-indexes.md`.
     #[test]
-    #[should_panic(expected = "the damaged id counts as new")]
-    fn id_with_a_flipped_bit_does_not_count_as_new() {
-        let (hasher, pool, mut bucket) =
-            (KeyedHasher::new([1; 4]), &mut PagePool::default(), IdBucket::default());
-        let key = BucketKey::from_uuid(7, &hasher);
-        bucket.resize_index(2, &hasher);
-        assert!(bucket.insert(key, 5, pool) && !bucket.insert(key, 6, pool));
-        bucket.pages[0][0] ^= 1 << KEY_SHIFT;
-        assert!(!bucket.insert(key, 6, pool), "the damaged id counts as new");
+    fn no_flipped_bit_hides_an_id_or_changes_its_position() {
+        let hasher = create_hasher();
+        let keys = Vec::from_iter((0..12).map(|id| BucketKey::from_uuid(id, &hasher)));
+        // Returns whether a lookup reports the damage.
+        let check_answers = |bucket: &IdBucket| {
+            let answers = Vec::from_iter(keys.iter().map(|key| bucket.find_position(*key)));
+            for (answer, position) in answers.iter().zip(5..) {
+                assert!(
+                    [Ok(Some(position)), Err(ChecksumError)].contains(answer),
+                    "{answer:?} for {position}"
+                );
+            }
+            answers.contains(&Err(ChecksumError))
+        };
+        for (offset, bit) in (0..keys.len()).flat_map(|offset| (0..128).map(move |bit| (offset, bit))) {
+            let mut bucket = create_bucket(&keys, 5);
+            bucket.corrupt_entry(offset, bit);
+            assert!(check_answers(&bucket), "bit {bit} of entry {offset}");
+            assert_eq!(bucket.resize_index(100, &hasher), Err(ChecksumError));
+            assert_eq!(bucket.truncate(6, &hasher), Err(ChecksumError));
+        }
+        let cell_count = create_bucket(&keys, 5).cells.len();
+        for (index, bit) in (0..cell_count).flat_map(|index| (0..32).map(move |bit| (index, bit))) {
+            let mut bucket = create_bucket(&keys, 5);
+            let is_needed = bucket.cells[index] != EMPTY_CELL && 1 << bit != PARITY_BIT;
+            bucket.cells[index] ^= 1 << bit;
+            assert!(check_answers(&bucket) || !is_needed, "bit {bit} of cell {index}");
+        }
     }
 }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use attestlog_types::key_lookup::is_keyed_attempt;
 use attestlog_types::protocol_version::UNUSED_IDS_VERSION;
 use attestlog_types::{Block, Genesis, Operation, ResultCode, TransferId};
 
 use crate::ExecutionPath;
+use crate::error::ChecksumError;
 use crate::id_bucket::{BUCKET_TIME_BITS, BucketKey, IdBucket, PagePool};
 use crate::keyed_hash::KeyedHasher;
 
@@ -59,15 +61,33 @@ pub(crate) struct IdWindow {
     hasher: KeyedHasher,
     buckets: BTreeMap<u64, IdBucket>,
     pool: PagePool,
+    damage: DamageFlag,
+}
+
+/// Set permanently once an id has not matched its checksum. Answers since then are void.
+#[derive(Default)]
+struct DamageFlag(AtomicBool);
+
+impl DamageFlag {
+    /// Sets the flag if `result` is an error, and then returns the default.
+    #[inline(always)]
+    fn unwrap_checked<T: Default>(&self, result: Result<T, ChecksumError>) -> T {
+        result.inspect_err(|_| self.0.store(true, Ordering::Relaxed)).unwrap_or_default()
+    }
 }
 
 impl IdWindow {
     pub fn new(hasher: KeyedHasher) -> Self {
-        Self { hasher, buckets: BTreeMap::new(), pool: PagePool::default() }
+        Self { hasher, buckets: BTreeMap::new(), pool: PagePool::default(), damage: DamageFlag::default() }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damage.0.load(Ordering::Relaxed)
     }
 
     pub fn find_position(&self, id: &TransferId) -> Option<u64> {
-        self.buckets.get(&get_bucket_number(id))?.find_position(compute_key(id, &self.hasher))
+        let bucket = self.buckets.get(&get_bucket_number(id))?;
+        self.damage.unwrap_checked(bucket.find_position(compute_key(id, &self.hasher)))
     }
 
     pub fn prefetch_id(&self, id: &TransferId) {
@@ -116,13 +136,14 @@ impl IdWindow {
             match classify(&run[0]) {
                 None => results.extend(std::iter::repeat_n(ResultCode::OutOfWindow, run.len())),
                 Some(bucket_number) => {
-                    let (bucket, pool) = self.reserve_bucket(bucket_number, run.len());
+                    let (bucket, pool, damage) = self.reserve_bucket(bucket_number, run.len());
                     if path == ExecutionPath::Tuned {
                         run.iter()
                             .for_each(|operation| bucket.prefetch_key(compute_key(&operation.id, &hasher)));
                     }
                     results.extend(run.iter().zip(position..).map(|(operation, position)| {
-                        let is_new = bucket.insert(compute_key(&operation.id, &hasher), position, pool);
+                        let key = compute_key(&operation.id, &hasher);
+                        let is_new = damage.unwrap_checked(bucket.insert(key, position, pool));
                         if is_new { ResultCode::Committed } else { ResultCode::Duplicate }
                     }));
                 }
@@ -153,7 +174,7 @@ impl IdWindow {
     /// Forgets the ids at `position` and above. Rollback is rare, so it rebuilds buckets and needs no undo log.
     pub fn truncate(&mut self, position: u64) {
         for bucket in self.buckets.values_mut().filter(|bucket| bucket.get_max_position() >= position) {
-            bucket.truncate(position, &self.hasher);
+            self.damage.unwrap_checked(bucket.truncate(position, &self.hasher));
         }
         // `release_before` would never reach the buckets of a block with a future timestamp.
         for (_, bucket) in self.buckets.extract_if(.., |_, bucket| bucket.len() == 0) {
@@ -169,16 +190,26 @@ impl IdWindow {
         }
     }
 
+    /// Flips `bit` of the oldest entry of the bucket of `id`, and returns whether there is one.
+    #[cfg(feature = "fault-injection")]
+    pub fn corrupt_first_entry(&mut self, id: &TransferId, bit: u32) -> bool {
+        self.buckets.get_mut(&get_bucket_number(id)).map(|bucket| bucket.corrupt_entry(0, bit)).is_some()
+    }
+
     pub fn get_allocated_bytes(&self) -> usize {
         self.buckets.values().map(IdBucket::get_allocated_bytes).sum()
     }
 
     /// Returns the bucket, with capacity for `additional` more ids.
-    fn reserve_bucket(&mut self, number: u64, additional: usize) -> (&mut IdBucket, &mut PagePool) {
+    fn reserve_bucket(
+        &mut self,
+        number: u64,
+        additional: usize,
+    ) -> (&mut IdBucket, &mut PagePool, &DamageFlag) {
         if !self.buckets.get(&number).is_some_and(|bucket| bucket.can_insert(additional)) {
             self.grow_bucket(number, additional);
         }
-        (self.buckets.get_mut(&number).expect("grow_bucket creates the bucket"), &mut self.pool)
+        (self.buckets.get_mut(&number).expect("grow_bucket creates the bucket"), &mut self.pool, &self.damage)
     }
 
     #[cold]
@@ -187,6 +218,6 @@ impl IdWindow {
         let predicted_len = preceding.map(|(_, bucket)| bucket.len()).max().unwrap_or(0);
         let bucket = self.buckets.entry(number).or_default();
         let expected_len = predicted_len.max((bucket.len() + additional) * 3 / 2);
-        bucket.resize_index(expected_len, &self.hasher);
+        self.damage.unwrap_checked(bucket.resize_index(expected_len, &self.hasher));
     }
 }

@@ -12,7 +12,7 @@ use crate::keys::{FullRuns, KeyHasher};
 use crate::stages::{Branch, PreparedTip, check_timestamp};
 use crate::state::State;
 use crate::tree::Trees;
-use crate::{AdmittedTimes, ExecutionError, ExecutionPath, LedgerConfig, SignerTable};
+use crate::{AdmittedTimes, ExecutionError, ExecutionPath, LedgerConfig, ReadError, SignerTable};
 
 /// The state after one chain of blocks. Blocks above the final height are speculative and can be rolled back.
 ///
@@ -120,7 +120,7 @@ impl Ledger {
             self.trees.get_mut().swap_nodes(&mut undo.nodes, &parent_extent);
         }
         self.ids.get_mut().truncate(history.get_tip().header.get_end_position());
-        *self.key_hasher.get_mut() = KeyHasher::new(&state.keys, &self.config);
+        *self.key_hasher.get_mut() = KeyHasher::new(&state.keys);
         (self.branch, *self.prepared_tip.get_mut()) = Default::default();
     }
 
@@ -162,8 +162,28 @@ impl Ledger {
     }
 
     /// Returns the position of the outcome of `id`, also in a block that is only prepared, unless the id was released.
+    ///
+    /// An id whose memory is damaged counts as absent, and no block is applied from then on.
     pub fn find_id(&self, id: TransferId) -> Option<u64> {
         self.ids.read().find_position(&id)
+    }
+
+    /// Returns `find_id` of each of `ids`. Unlike that, it fails instead of missing an id whose memory is damaged.
+    pub fn find_ids(&self, ids: &[TransferId]) -> Result<Vec<Option<u64>>, ReadError> {
+        let positions = ids.iter().map(|id| self.find_id(*id)).collect();
+        self.check_ids_intact().map(|()| positions)
+    }
+
+    /// Fails once a remembered id has not matched its checksum.
+    pub(crate) fn check_ids_intact(&self) -> Result<(), ReadError> {
+        if self.ids.read().is_damaged() {
+            return Err(ReadError::DamagedState {
+                height: self.get_tip().height,
+                part: "remembered ids",
+                slot: 0,
+            });
+        }
+        Ok(())
     }
 
     /// Lets the cache misses of later calls of `find_id` with `ids` overlap.
@@ -233,9 +253,9 @@ impl Ledger {
         self.ids.read().get_allocated_bytes()
     }
 
-    /// Returns the memory that the filter of the idempotency keys holds.
-    pub fn get_key_filter_bytes(&self) -> usize {
-        self.state.read().keys.get_filter_bytes()
+    /// Returns the memory that the idempotency keys hold.
+    pub fn get_key_bytes(&self) -> usize {
+        self.state.read().keys.get_allocated_bytes()
     }
 
     fn get_min_admitted_id_time_ms(&self) -> u64 {

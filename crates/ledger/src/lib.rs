@@ -50,7 +50,7 @@ pub use error::{ExecutionError, ReadError, StateError};
 pub use fault::ExecutionFault;
 pub use history::{HeightPin, PROVABLE_FINAL_HEIGHTS};
 pub use id_window::AdmittedTimes;
-pub use keys::{RunBytes, RunStore};
+pub use keys::{KeyCapacityView, RunBytes};
 pub use ledger::Ledger;
 pub use rules::{preview_opening, preview_transfer};
 pub use signatures::{find_invalid_signatures, verify_block_signatures};

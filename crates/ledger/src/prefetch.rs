@@ -91,7 +91,7 @@ impl State {
             operations
                 .iter()
                 .filter_map(get_key_fingerprint)
-                .for_each(|key| self.keys.prefetch_pages(&key, &self.key_range));
+                .for_each(|key| self.keys.prefetch_key(&key, &self.key_range));
         }
     }
 }

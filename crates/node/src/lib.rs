@@ -35,7 +35,6 @@ mod host;
 mod incarnations;
 mod intake;
 mod journal;
-mod key_run_file;
 mod liveness;
 mod metrics;
 mod peer_inbox;

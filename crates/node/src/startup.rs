@@ -1,10 +1,9 @@
 //! Opens the store, recovers the state and starts every thread.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use attestlog_api::{ApiState, HttpListener, create_router};
 use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, get_worker_thread_count};
@@ -39,7 +38,6 @@ use crate::host::NodeHost;
 use crate::incarnations::IncarnationSearch;
 use crate::intake::start_intake;
 use crate::journal::Journal;
-use crate::key_run_file::KeyRunFile;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
@@ -117,7 +115,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let client_runtime = create_runtime("clients", thread_count)?;
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
 
-    let ledger_config = create_ledger_config(thread_count, &shared.data_directory)?;
+    let ledger_config = create_ledger_config(thread_count)?;
     let probe = StateProbe::new(&shared.replica, &settings, shared.read_clocks().wall_us);
     if probe.is_none() {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
@@ -230,13 +228,10 @@ fn create_thread_pool(name: &'static str, thread_count: usize) -> Result<Option<
     Ok(pool.transpose()?.map(Arc::new))
 }
 
-fn create_ledger_config(thread_count: usize, data_directory: &Path) -> Result<LedgerConfig> {
-    let run_store = KeyRunFile::create(data_directory)
-        .with_context(|| format!("cannot create a temporary file in {}", data_directory.display()))?;
+fn create_ledger_config(thread_count: usize) -> Result<LedgerConfig> {
     Ok(LedgerConfig {
         hash_seed: rand::random(),
         thread_pool: create_thread_pool("compute", thread_count)?,
-        run_store: Some(Arc::new(run_store)),
         ..LedgerConfig::default()
     })
 }

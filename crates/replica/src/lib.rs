@@ -18,6 +18,7 @@ mod renewal;
 mod replica;
 mod selection;
 mod snapshots;
+mod stored_runs;
 mod trace;
 mod verification;
 
@@ -32,4 +33,5 @@ pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
 pub use replica::Replica;
 pub use snapshots::{SnapshotStep, Snapshotter};
+pub use stored_runs::{attach_snapshot_runs, convert_stored_run};
 pub use trace::{EnvelopeObserver, TraceHook};

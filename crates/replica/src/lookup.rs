@@ -24,8 +24,7 @@ impl Replica {
             )));
         }
         // Memory comes before disk: the ledger releases an id only after its segment is sealed.
-        let (head, recent_positions) =
-            self.read_ledger(|ledger, _| Ok(ids.iter().map(|id| ledger.find_id(*id)).collect::<Vec<_>>()))?;
+        let (head, recent_positions) = self.read_ledger(|ledger, _| ledger.find_ids(ids))?;
         let (mut found, mut older_ids) = (Vec::new(), BTreeSet::new());
         for (id, recent_position) in ids.iter().zip(recent_positions) {
             match recent_position {

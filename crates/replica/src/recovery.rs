@@ -10,6 +10,8 @@ use attestlog_types::{AccountState, Block, Genesis};
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
+use crate::convert_stored_run;
+
 /// The node has no usable state, and must download one from its peers.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -64,7 +66,9 @@ fn load_snapshot(
     let read_chunk =
         |index| Ok((index as u32, PreparedChunk::new(snapshot.read_chunk(index as u32)?, config)));
     read_in_order(indexes, config.thread_pool.as_deref(), read_chunk, |(index, chunk)| {
-        Ok(builder.add_prepared_chunk(chunk).inspect_err(|_| snapshot.report_damage(index))?)
+        builder.add_prepared_chunk(chunk).inspect_err(|_| snapshot.report_damage(index))?;
+        builder.attach_run(index, || convert_stored_run(snapshot.open_chunk(index)));
+        Ok(())
     })?;
     Ok(builder.finish(*snapshot.get_header())?)
 }

@@ -6,7 +6,7 @@ use attestlog_ledger::HeightPin;
 use attestlog_storage::{SnapshotStore, SnapshotWriter, StorageError};
 use attestlog_types::Header;
 
-use crate::Replica;
+use crate::{Replica, attach_snapshot_runs};
 
 /// The cost of replaying one block, in entries.
 const BLOCK_COST: u64 = 50;
@@ -119,6 +119,9 @@ impl Snapshotter {
             let written_bytes = partial.writer.count_written_bytes();
             partial.writer.commit()?;
             self.base = header;
+            if let Some(ledger) = self.replica.ledger.read().as_ref() {
+                attach_snapshot_runs(ledger, &self.store, header.height);
+            }
             return Ok(SnapshotStep::Committed { height: header.height, written_bytes });
         };
         // The read fails if state sync has replaced the ledger, and then it wrote a newer snapshot.

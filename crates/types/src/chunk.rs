@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 
-use crate::codec::{get_trimmed_length, put_trimmed, take_array, take_trimmed};
+use crate::codec::{
+    create_truncation_error, create_untrimmed_error, get_trimmed_length, pad_with_zeros, put_trimmed,
+    read_trimmed, take_array, take_trimmed,
+};
 use crate::manifest::KeyRange;
 use crate::state::{CHUNK_ACCOUNTS, compute_chunk_root};
 use crate::tables::{Cell, TableId};
@@ -10,6 +13,9 @@ use crate::{Account, Currency, DecodeError, Hash};
 
 const NUMBER_BITS: u32 = 24;
 const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
+const MAX_CELL_BYTES: usize = 2 + size_of::<Cell>();
+/// Holds the words of a cell at any offsets that its length nibbles can give.
+const CELL_WINDOW_BYTES: usize = 64;
 const NEGATIVE: u8 = 0x40;
 const HAS_CURRENCY: u8 = 0x80;
 
@@ -53,7 +59,9 @@ pub struct StateChunk {
 }
 
 impl StateChunk {
-    pub const MAX_ENCODED_BYTES: usize = 8 + CHUNK_ACCOUNTS * (2 + size_of::<Cell>());
+    /// The index and the number of cells.
+    pub const HEADER_BYTES: usize = 8;
+    pub const MAX_ENCODED_BYTES: usize = Self::HEADER_BYTES + CHUNK_ACCOUNTS * MAX_CELL_BYTES;
 
     /// Returns the chunk of the accounts in the slots from `index * CHUNK_ACCOUNTS`.
     pub fn from_accounts(index: u32, accounts: &[Account]) -> Self {
@@ -145,34 +153,89 @@ fn decode_accounts(input: &mut &[u8], count: usize) -> Result<Vec<Cell>, DecodeE
     Ok(cells)
 }
 
-/// Returns the four words of the cell `distance` before `index`, or zeros if there is none.
-#[inline(always)]
-fn get_reference_words(cells: &[Cell], index: usize, distance: usize) -> [u64; 4] {
-    zerocopy::transmute!(cells.get(index.wrapping_sub(distance)).copied().unwrap_or_default())
-}
-
-/// Appends each cell as four length nibbles and four trimmed words, after an XOR with the cell `distance` before it.
+/// Like `encode_cells_after`, with zeros before `cells`. `distance` is 1 or 2.
 pub fn encode_cells(cells: &[Cell], distance: usize, output: &mut Vec<u8>) {
-    for (index, cell) in cells.iter().enumerate() {
-        let (words, reference): ([u64; 4], _) =
-            (zerocopy::transmute!(*cell), get_reference_words(cells, index, distance));
-        let differences: [u64; 4] = std::array::from_fn(|word| words[word] ^ reference[word]);
-        let lengths = differences.map(get_trimmed_length);
-        output.extend_from_slice(&[lengths[0] | lengths[1] << 4, lengths[2] | lengths[3] << 4]);
-        differences.into_iter().for_each(|difference| put_trimmed(output, difference));
+    match distance {
+        1 => encode_cells_after([Cell::ZERO], cells, output),
+        2 => encode_cells_after([Cell::ZERO; 2], cells, output),
+        _ => panic!("distance {distance} is not 1 or 2"),
     }
 }
 
 /// Removes `count` cells that `encode_cells` wrote from the front of `input`.
 pub fn decode_cells(input: &mut &[u8], count: usize, distance: usize) -> Result<Vec<Cell>, DecodeError> {
-    let mut cells = Vec::with_capacity(count);
-    for index in 0..count {
-        let [low, high] = take_array(input)?;
-        let mut words = get_reference_words(&cells, index, distance);
-        for (word, length) in words.iter_mut().zip([low & 0x0f, low >> 4, high & 0x0f, high >> 4]) {
-            *word ^= take_trimmed(input, length)?;
-        }
-        cells.push(zerocopy::transmute!(words));
+    match distance {
+        1 => decode_cells_after([Cell::ZERO], input, count),
+        2 => decode_cells_after([Cell::ZERO; 2], input, count),
+        _ => panic!("distance {distance} is not 1 or 2"),
     }
-    Ok(cells)
+}
+
+/// Appends each cell as four length nibbles and four trimmed words, after an XOR with the cell `N` before it.
+/// `previous_cells` are those before `cells`.
+pub fn encode_cells_after<const N: usize>(previous_cells: [Cell; N], cells: &[Cell], output: &mut Vec<u8>) {
+    let (mut references, mut end) = (previous_cells.map(get_words), output.len());
+    // Small batches keep the zeroed bytes in the cache.
+    for cells in cells.chunks(256) {
+        output.resize(end + cells.len() * MAX_CELL_BYTES + CELL_WINDOW_BYTES, 0);
+        for words in cells.iter().copied().map(get_words) {
+            let window: &mut [u8; CELL_WINDOW_BYTES] =
+                output[end..].first_chunk_mut().expect("reserved above");
+            let (mut length_nibbles, mut offset) = (0, 2);
+            for (index, word) in words.into_iter().enumerate() {
+                let difference = word ^ references[0][index];
+                let length = get_trimmed_length(difference);
+                window[offset..][..8].copy_from_slice(&difference.to_le_bytes());
+                (length_nibbles, offset) =
+                    (length_nibbles | u16::from(length) << (4 * index), offset + usize::from(length));
+            }
+            window[..2].copy_from_slice(&length_nibbles.to_le_bytes());
+            end += offset;
+            shift_references(&mut references, words);
+        }
+    }
+    output.truncate(end);
+}
+
+/// Removes `count` cells that `encode_cells_after` wrote from the front of `input`.
+pub fn decode_cells_after<const N: usize>(
+    previous_cells: [Cell; N],
+    input: &mut &[u8],
+    count: usize,
+) -> Result<Vec<Cell>, DecodeError> {
+    let (mut references, mut cells) = (previous_cells.map(get_words), Vec::with_capacity(count));
+    let (mut remaining, mut is_trimmed) = (*input, true);
+    for _ in 0..count {
+        let padded_window;
+        let window = match remaining.first_chunk::<CELL_WINDOW_BYTES>() {
+            Some(window) => window,
+            None => {
+                padded_window = pad_with_zeros(remaining);
+                &padded_window
+            }
+        };
+        let (length_nibbles, mut words, mut offset) =
+            (u16::from_le_bytes([window[0], window[1]]), references[0], 2);
+        for (index, word) in words.iter_mut().enumerate() {
+            let length = usize::from(length_nibbles >> (4 * index) & 0x0f);
+            let bytes = *window[offset..].first_chunk().expect("the window covers every offset");
+            let (difference, is_word_trimmed) = read_trimmed(bytes, length);
+            (*word, offset, is_trimmed) = (*word ^ difference, offset + length, is_trimmed & is_word_trimmed);
+        }
+        remaining = remaining.get(offset..).ok_or_else(create_truncation_error)?;
+        cells.push(zerocopy::transmute!(words));
+        shift_references(&mut references, words);
+    }
+    *input = remaining;
+    is_trimmed.then_some(cells).ok_or_else(create_untrimmed_error)
+}
+
+#[inline(always)]
+fn get_words(cell: Cell) -> [u64; 4] {
+    zerocopy::transmute!(cell)
+}
+
+#[inline(always)]
+fn shift_references<const N: usize>(references: &mut [[u64; 4]; N], words: [u64; 4]) {
+    *references = std::array::from_fn(|index| references.get(index + 1).copied().unwrap_or(words));
 }

@@ -21,7 +21,7 @@ const MEMBERSHIP_DOMAIN: Domain = Domain::new("attestlog/2/membership");
 /// The keys in one chunk of the key queue.
 pub const RUN_KEYS: u64 = CHUNK_ACCOUNTS as u64;
 /// Twice the largest capacity for keys.
-const MAX_RUN_COUNT: usize = 1 << 17;
+const MAX_RUN_COUNT: usize = 1 << 18;
 
 /// Everything in a state but its records, with the hashes that check each chunk of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

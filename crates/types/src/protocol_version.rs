@@ -14,6 +14,8 @@ const MIN_VERSION: u16 = 2;
 pub const KEY_RENEWAL_VERSION: u16 = 3;
 /// From this version on, neither an expired neighbor in a keyed group nor a gateway's missing permission uses up an id.
 pub const UNUSED_IDS_VERSION: u16 = 3;
+/// From this version on, a genesis has room for a billion keys, and `max_keys` may exceed 2^31.
+pub const LARGE_KEY_QUEUE_VERSION: u16 = 4;
 
 #[cfg(feature = "fault-injection")]
 static IS_TEST_VERSION_ENABLED: AtomicBool = AtomicBool::new(false);

@@ -1,4 +1,4 @@
-"""After reads of the key file fail for four seconds on every node, the cluster must return by itself.
+"""After reads of the snapshots' runs of keys fail for four seconds on every node, the cluster must return by itself.
 
 No byte changes, and every log is intact. `--control` spares one sequencer. Needs gcc.
 """
@@ -6,20 +6,35 @@ No byte changes, and every log is intact. `--control` spares one sequencer. Need
 import errno
 import time
 
-from case_support import IS_CONTROL, create_hex_id, poll_until, run_case
-from storage_support import create_cluster
+from case_support import IS_CONTROL, create_hex_id, poll_until, run_case, wait_until
+from storage_support import FREQUENT_SNAPSHOTS, create_cluster
 
 REQUIREMENTS = ["gcc"]
-# Two full runs of 32,768 keys are in the file.
+# Two full runs of 32,768 keys are in the snapshots.
 KEY_COUNT = 70_000
 BATCH_SIZE = 2000
 TIMEOUT_SECONDS = 60
+READ_ERROR = "cannot read a run of keys"
+
+
+def wait_for_stored_runs(cluster):
+    """A node reads its runs from the first snapshot above the current height before it begins the second."""
+    height = max(cluster.get_status(name)["height"] for name in cluster.nodes)
+
+    def count_later_snapshots(name):
+        paths = (cluster.get_data_directory(name) / "snapshots").glob("*.snapshot")
+        return sum(int(path.stem) >= height for path in paths)
+
+    wait_until(lambda: all(count_later_snapshots(name) >= 2 for name in cluster.nodes), TIMEOUT_SECONDS, "snapshots")
 
 
 def find_faults():
     with create_cluster() as cluster:
-        environment, trigger = cluster.prepare_disk_fault("read", "(deleted)", errno.EIO)
-        for name in cluster.nodes[:-1] if IS_CONTROL else cluster.nodes:
+        environment, trigger = cluster.prepare_disk_fault("read", ".chunks", errno.EIO)
+        for name in cluster.nodes:
+            cluster.write_settings(name, FREQUENT_SNAPSHOTS)
+        faulty_names = cluster.nodes[:-1] if IS_CONTROL else cluster.nodes
+        for name in faulty_names:
             cluster.start_process(name, environment)
         cluster.start_all()
         for first_index in range(0, KEY_COUNT, BATCH_SIZE):
@@ -30,7 +45,12 @@ def find_faults():
             status_code, body = cluster.send_request("gateway", "/v1/transfers", {"transfers": transfers})
             if status_code != 200:
                 raise RuntimeError(f"the submission got {status_code}: {body}")
+        wait_for_stored_runs(cluster)
         trigger.touch()
+        for name in faulty_names:
+            wait_until(
+                lambda name=name: READ_ERROR in cluster.read_log(name), TIMEOUT_SECONDS, f"a failed read on {name}"
+            )
         time.sleep(4)
         trigger.unlink()
         time.sleep(1)

@@ -3,8 +3,8 @@
 // Measuring needs the clock, floating point and /proc, which the library may not use.
 #![allow(clippy::disallowed_types, clippy::disallowed_methods)]
 
-#[path = "../../../node/src/key_run_file.rs"]
-mod key_run_file;
+mod process;
+mod run_files;
 mod traffic;
 
 use std::error::Error;
@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig, StateBuilder, verify_block_signatures};
 use attestlog_types::Block;
 use clap::Parser;
-use key_run_file::KeyRunFile;
+use process::{read_peak_memory, read_pool_cpu_ns};
+use run_files::RunFile;
 use traffic::{Mix, Traffic, generate_accounts, get_account_id};
 
 /// The allocator of the `attestlog` binary.
@@ -26,7 +27,10 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 /// Blocks above the final height, as in a running pipeline.
 const SPECULATIVE_BLOCK_COUNT: u64 = 2;
+const SIGNER_COUNT: usize = 500;
 const PRELOAD_BLOCK_SIZE: usize = 10_000;
+/// The blocks between two writes to `--run-directory`.
+const SNAPSHOT_INTERVAL_BLOCKS: u64 = 500;
 
 #[derive(Parser)]
 struct Arguments {
@@ -76,6 +80,7 @@ struct Benchmark {
     traffic: Traffic,
     config: LedgerConfig,
     ledger: Ledger,
+    run_file: Option<RunFile>,
     stage_end_times: Arc<Mutex<Vec<Instant>>>,
 }
 
@@ -94,10 +99,10 @@ fn main() -> Result {
     }
     let ledger = &benchmark.ledger;
     println!(
-        "history {} KiB, ids {} KiB, key filter {} KiB, {:?}, {}",
+        "history {} KiB, ids {} KiB, keys {} KiB, {:?}, {}",
         ledger.get_retained_bytes() >> 10,
         ledger.get_id_window_bytes() >> 10,
-        ledger.get_key_filter_bytes() >> 10,
+        ledger.get_key_bytes() >> 10,
         ledger.get_capacity_usage().total,
         read_peak_memory()?
     );
@@ -113,22 +118,21 @@ impl Benchmark {
         let stage_end_times = Arc::new(Mutex::new(Vec::new()));
         let observed_times = stage_end_times.clone();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build()?;
-        let run_file = arguments.run_directory.as_deref().map(KeyRunFile::create).transpose()?;
+        let run_file = arguments.run_directory.as_deref().map(RunFile::create).transpose()?;
         let config = LedgerConfig {
-            run_store: run_file.map(|file| Arc::new(file) as _),
             thread_pool: (arguments.threads > 1).then(|| Arc::new(pool)),
             stage_observer: Some(Arc::new(move |_| observed_times.lock().unwrap().push(Instant::now()))),
             ..LedgerConfig::default()
         };
-        let traffic = Traffic::new(arguments.accounts, arguments.mix);
+        let traffic = Traffic::new(arguments.accounts, SIGNER_COUNT, arguments.mix);
         let start = Instant::now();
         let ledger = Ledger::from_accounts(
-            traffic.genesis.clone(),
+            traffic.cluster.genesis.clone(),
             config.clone(),
             generate_accounts(arguments.accounts),
         )?;
         println!("built {} accounts in {:.2?}", arguments.accounts, start.elapsed());
-        Ok(Self { arguments, traffic, config, ledger, stage_end_times })
+        Ok(Self { arguments, traffic, config, ledger, run_file, stage_end_times })
     }
 
     fn preload_state(&mut self) -> Result {
@@ -180,6 +184,9 @@ impl Benchmark {
         self.ledger.finalize(final_height);
         self.ledger.release_history(final_height);
         self.ledger.release_ids(u64::MAX);
+        if let Some(file) = self.run_file.as_mut().filter(|_| final_height % SNAPSHOT_INTERVAL_BLOCKS == 0) {
+            file.store_new_runs(&self.ledger)?;
+        }
         let signatures = self.measure_signatures(&block)?;
         Ok([
             times[0] - start,
@@ -197,7 +204,7 @@ impl Benchmark {
         }
         let start = Instant::now();
         let pool = self.config.thread_pool.as_deref();
-        verify_block_signatures(&self.traffic.genesis, &self.ledger.get_signers(), block, pool)?;
+        verify_block_signatures(&self.traffic.cluster.genesis, &self.ledger.get_signers(), block, pool)?;
         Ok(start.elapsed())
     }
 
@@ -219,7 +226,7 @@ impl Benchmark {
     }
 
     fn measure_state_transfer(self, height: u64) -> Result {
-        let (manifest, genesis) = (self.ledger.read_manifest(height)?, self.traffic.genesis);
+        let (manifest, genesis) = (self.ledger.read_manifest(height)?, self.traffic.cluster.genesis.clone());
         let start = Instant::now();
         let mut builder = StateBuilder::new(genesis, self.config, manifest.clone())?;
         println!("StateBuilder::new: {:.2?}", start.elapsed());
@@ -259,23 +266,4 @@ fn print_durations<T, E: Error + 'static>(
     let get_percentile = |percent: usize| durations[durations.len() * percent / 100];
     println!("{name}: p50 {:.1?}, p99 {:.1?}", get_percentile(50), get_percentile(99));
     Ok(())
-}
-
-/// Returns the CPU time of every thread but the main one.
-fn read_pool_cpu_ns() -> Result<u128> {
-    let mut total = 0;
-    for task in std::fs::read_dir("/proc/self/task")? {
-        let path = task?.path();
-        if !path.ends_with(std::process::id().to_string()) {
-            let statistics = std::fs::read_to_string(path.join("schedstat")).unwrap_or_default();
-            total += statistics.split(' ').next().and_then(|field| field.parse().ok()).unwrap_or(0);
-        }
-    }
-    Ok(total)
-}
-
-fn read_peak_memory() -> Result<String> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default();
-    Ok(format!("peak resident memory {}", value.trim()))
 }

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use attestlog_ledger::compute_manifest;
+use attestlog_types::protocol_version::get_latest_version;
 use attestlog_types::testing::{TestCluster, derive_test_key};
 use attestlog_types::{
-    Account, AccountKind, Action, Currency, Envelope, Genesis, KeyHash, Operation, Permissions, Signer,
-    SigningKey, TransferId,
+    Account, AccountKind, Action, Currency, Envelope, KeyHash, Operation, Permissions, Signer, SigningKey,
+    TransferId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const SUBMITTER_COUNT: usize = 500;
 const FEE_SLOT: u64 = 0;
 const TAX_SLOT: u64 = 1;
 
@@ -24,18 +24,22 @@ pub fn generate_accounts(count: u64) -> impl Iterator<Item = Account> {
     (0..count).map(|slot| Account::new(get_account_id(slot), Currency::TEST, AccountKind::Wallet, 1 << 40))
 }
 
+pub fn create_key(number: u64) -> KeyHash {
+    KeyHash(SmallRng::seed_from_u64(number).random())
+}
+
 /// What the traffic has beside plain transfers.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Mix {
     /// Uses all accounts equally often.
     #[arg(long)]
-    uniform: bool,
+    pub uniform: bool,
     /// Makes every payment a group of one with an idempotency key.
     #[arg(long)]
     pub keys: bool,
     /// Makes the payments of `--keys`, without the keys.
     #[arg(long, conflicts_with = "keys")]
-    unlinked: bool,
+    pub unlinked: bool,
     /// With `--keys`, the share of payments that repeat a random earlier key.
     #[arg(long, default_value_t = 0)]
     retry_percent: u32,
@@ -51,30 +55,32 @@ pub struct Mix {
 
 pub struct Traffic {
     pub mix: Mix,
-    key_count: u64,
+    /// The number of the next new key.
+    pub key_count: u64,
     hold_ids: VecDeque<TransferId>,
-    pub genesis: Arc<Genesis>,
+    pub cluster: Arc<TestCluster>,
     keys: Vec<SigningKey>,
     random: SmallRng,
 }
 
 impl Traffic {
-    pub fn new(account_count: u64, mix: Mix) -> Self {
+    pub fn new(account_count: u64, signer_count: usize, mix: Mix) -> Self {
         let keys: Vec<_> =
-            (0..SUBMITTER_COUNT).map(|index| derive_test_key(&format!("submitter-{index}"))).collect();
+            (0..signer_count).map(|index| derive_test_key(&format!("signer-{index}"))).collect();
         let create_signer = |key: &SigningKey| Signer {
             public_key: key.get_public_key(),
             permissions: Permissions::TRANSFER,
             revoked: false,
         };
         let cluster = TestCluster::with_changes(&[1], 1, 0, |document| {
-            document.signers = keys.iter().map(create_signer).collect();
+            document.signers.extend(keys[1..].iter().map(create_signer));
+            document.protocol_version = Some(get_latest_version());
             document.account_count = account_count;
             let manifest = compute_manifest(generate_accounts(account_count), &document.signers);
             document.state_root = manifest.expect("valid accounts").compute_state_root();
         });
         let random = SmallRng::seed_from_u64(1);
-        Self { mix, key_count: 0, hold_ids: VecDeque::new(), genesis: cluster.genesis, keys, random }
+        Self { mix, key_count: 0, hold_ids: VecDeque::new(), cluster: Arc::new(cluster), keys, random }
     }
 
     /// Returns `transfer_count` transfers with id times spread over the `interval_us` before `timestamp_us`.
@@ -92,8 +98,8 @@ impl Traffic {
                 true => (0..count).map(|_| self.generate_unlinked_operation(time_ms)).collect(),
                 false => self.generate_transfers(count, time_ms),
             };
-            let signer = self.random.random_range(0..SUBMITTER_COUNT);
-            Envelope::sign(&self.genesis, signer as u16, &self.keys[signer], operations)
+            let signer = self.random.random_range(0..self.keys.len());
+            Envelope::sign(&self.cluster.genesis, signer as u16, &self.keys[signer], operations)
                 .expect("valid transfers")
         };
         (0..transfer_count).step_by(envelope_size).map(generate_envelope).collect()
@@ -135,13 +141,13 @@ impl Traffic {
         };
         let key_number = if is_retry { self.random.random_range(0..self.key_count) } else { self.key_count };
         self.key_count += u64::from(!is_retry);
-        let key = KeyHash(SmallRng::seed_from_u64(key_number).random());
+        let key = create_key(key_number);
         Operation { idempotency_key: self.mix.keys.then_some(key), ..Operation::new(id, action) }
     }
 
     /// Unless `uniform` is set, Zipf with exponent 1, with the ranks scattered over the slots.
     pub fn sample_slot(&mut self) -> u64 {
-        let account_count = self.genesis.account_count;
+        let account_count = self.cluster.genesis.account_count;
         if self.mix.uniform {
             return self.random.random_range(0..account_count);
         }

@@ -2,53 +2,72 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use attestlog_types::Hash;
 use attestlog_types::manifest::{KeyRange, RUN_KEYS, TablesManifest};
 use attestlog_types::state::compute_chunk_root;
 use attestlog_types::tables::{Cell, KeyRecord};
+use rayon::ThreadPool;
 
-use super::{FullRuns, KeyFilter, KeyQueue, PAGE_KEYS, RUN_PAGES, Run};
+use super::filter::FilterHash;
+use super::{FullRuns, KeyFilter, KeyQueue, RUN_PAGES, Run, RunBytes, RunEncoder, Tail};
 use crate::keyed_hash::KeyedHasher;
 use crate::{LedgerConfig, map_in_pool};
 
-/// Insertions whose cache misses overlap.
-const PREFETCH_BATCH_SIZE: usize = 128;
-/// Runs that are checked at once, in 1 MiB each.
-const CHECK_BATCH_SIZE: usize = 32;
+/// Runs that are checked at once, in 1 MiB each, or that enter the filter at once.
+const BATCH_SIZE: usize = 32;
 
-/// A run that has been hashed and, if it is full, stored.
+enum RunContent {
+    Full(Run),
+    Partial(Vec<Cell>),
+}
+
+/// A run after the work that threads can share.
 pub(crate) struct PreparedRun {
     pub root: Hash,
-    full_run: Option<Run>,
+    hashes: Vec<FilterHash>,
+    content: RunContent,
 }
 
 impl PreparedRun {
     pub fn new(cells: &[Cell], config: &LedgerConfig) -> Self {
-        let root = compute_chunk_root(cells);
-        Self {
-            root,
-            full_run: (cells.len() as u64 == RUN_KEYS)
-                .then(|| Run::new(cells, root, config.run_store.as_deref())),
-        }
+        let content = if cells.len() as u64 == RUN_KEYS {
+            let mut encoder = RunEncoder::default();
+            encoder.append_cells(cells);
+            RunContent::Full(encoder.take_run())
+        } else {
+            RunContent::Partial(cells.to_vec())
+        };
+        Self::with_content(cells, content, config)
+    }
+
+    fn with_content(cells: &[Cell], content: RunContent, config: &LedgerConfig) -> Self {
+        let (keys, hasher): (&[KeyRecord], _) =
+            (zerocopy::transmute_ref!(cells), KeyedHasher::new(config.hash_seed));
+        let hashes = keys.iter().map(|key| FilterHash::new(&key.fingerprint, &hasher)).collect();
+        Self { root: compute_chunk_root(cells), hashes, content }
     }
 }
 
 pub(crate) struct KeyQueueBuilder {
     range: KeyRange,
-    full_runs: BTreeMap<u64, Run>,
-    /// The number, root and cells of the last run, if it is not full.
-    partial_run: Option<(u64, Hash, Vec<Cell>)>,
+    /// By number, with their roots.
+    runs: BTreeMap<u64, (Hash, RunContent)>,
     filter: KeyFilter,
+    /// The numbers and hashes of the runs that `filter` still lacks.
+    pending_runs: Vec<(u64, Vec<FilterHash>)>,
+    pool: Option<Arc<ThreadPool>>,
 }
 
 impl KeyQueueBuilder {
     pub fn new(config: &LedgerConfig) -> Self {
         Self {
             range: KeyRange::default(),
-            full_runs: BTreeMap::new(),
-            partial_run: None,
+            runs: BTreeMap::new(),
             filter: KeyFilter::new(KeyedHasher::new(config.hash_seed)),
+            pending_runs: Vec::new(),
+            pool: config.thread_pool.clone(),
         }
     }
 
@@ -56,48 +75,59 @@ impl KeyQueueBuilder {
     pub fn from_queue(mut queue: KeyQueue, manifest: &TablesManifest, config: &LedgerConfig) -> Self {
         queue.trim_tail();
         let KeyQueue { full_runs, tail_run, tail, filter, .. } = queue;
-        let FullRuns { first_run, runs } = std::mem::take(&mut *full_runs.write());
         drop(filter);
         let mut builder = Self::new(config);
         builder.retarget(manifest);
-        let mut runs =
-            (first_run..).zip(runs).filter(|(number, run)| has_run(manifest, *number, &run.root)).peekable();
-        while runs.peek().is_some() {
-            let read_intact_run = |(number, run): (u64, Run)| {
-                Some((number, run.read_cells().filter(|cells| compute_chunk_root(cells) == run.root)?, run))
-            };
-            let batch = runs.by_ref().take(CHECK_BATCH_SIZE).collect();
-            for (number, cells, run) in
-                map_in_pool(config.get_pool(), batch, read_intact_run).into_iter().flatten()
-            {
-                builder.add_run(number, &cells, PreparedRun { root: run.root, full_run: Some(run) });
+        let runs = std::mem::take(&mut *full_runs.write()).into_runs();
+        let mut runs = runs.filter(|(number, (root, _))| has_run(manifest, *number, root)).peekable();
+        let mut add_intact_run = |(number, run): (u64, PreparedRun)| {
+            if has_run(manifest, number, &run.root) {
+                builder.add_run(number, run);
             }
+        };
+        while runs.peek().is_some() {
+            let read_run = |(number, (_, run)): (u64, (Hash, Run))| {
+                let cells = run.read_pages(0..RUN_PAGES as usize).ok()?;
+                Some((number, PreparedRun::with_content(&cells, RunContent::Full(run), config)))
+            };
+            let batch = map_in_pool(config.get_pool(), runs.by_ref().take(BATCH_SIZE).collect(), read_run);
+            batch.into_iter().flatten().for_each(&mut add_intact_run);
         }
-        let last_run = PreparedRun::new(&tail, config);
-        if has_run(manifest, tail_run, &last_run.root) {
-            builder.add_run(tail_run, &tail, last_run);
+        if let Ok(cells) = tail.read_cells(0..tail.get_length()) {
+            add_intact_run((tail_run, PreparedRun::new(&cells, config)));
         }
         builder
     }
 
     /// Keeps the runs that `manifest` has too.
     pub fn retarget(&mut self, manifest: &TablesManifest) {
+        self.insert_pending_runs();
+        let old_pages = self.get_live_pages();
         self.range = manifest.keys;
-        self.full_runs.retain(|number, run| has_run(manifest, *number, &run.root));
-        self.partial_run.take_if(|(number, root, _)| !has_run(manifest, *number, root));
-        self.filter.reserve_pages(&self.get_live_pages());
+        self.runs.retain(|number, (root, _)| has_run(manifest, *number, root));
+        let missing_count = (manifest.key_run_roots.len() - self.runs.len()) * RUN_KEYS as usize;
+        self.filter.reserve_pages(&old_pages, &self.get_live_pages(), missing_count);
     }
 
     pub fn has_run(&self, number: u64) -> bool {
-        self.full_runs.contains_key(&number) || self.partial_run.as_ref().is_some_and(|run| run.0 == number)
+        self.runs.contains_key(&number)
     }
 
     /// Adds a run of the manifest. The caller has checked its root.
-    pub fn add_run(&mut self, number: u64, cells: &[Cell], run: PreparedRun) {
-        self.insert_keys(number, cells);
-        match run.full_run {
-            Some(full_run) => drop(self.full_runs.insert(number, full_run)),
-            None => self.partial_run = Some((number, run.root, cells.to_vec())),
+    pub fn add_run(&mut self, number: u64, run: PreparedRun) {
+        self.runs.insert(number, (run.root, run.content));
+        self.pending_runs.push((number, run.hashes));
+        if self.pending_runs.len() == BATCH_SIZE {
+            self.insert_pending_runs();
+        }
+    }
+
+    /// Has no effect unless the run `number` is present and full.
+    pub fn attach_run(&mut self, number: u64, open_bytes: impl FnOnce() -> Option<Box<dyn RunBytes>>) {
+        if let Some((_, RunContent::Full(run))) = self.runs.get_mut(&number)
+            && let Some(bytes) = open_bytes()
+        {
+            run.attach_bytes(bytes);
         }
     }
 
@@ -106,26 +136,26 @@ impl KeyQueueBuilder {
         start * RUN_PAGES..end * RUN_PAGES
     }
 
-    fn insert_keys(&mut self, run: u64, cells: &[Cell]) {
-        let (keys, live_pages): (&[KeyRecord], _) = (zerocopy::transmute_ref!(cells), self.get_live_pages());
-        for (index, key) in keys.iter().enumerate() {
-            if index.is_multiple_of(PREFETCH_BATCH_SIZE) {
-                self.filter
-                    .prefetch_keys(keys[index..].iter().take(PREFETCH_BATCH_SIZE).map(|key| key.fingerprint));
-            }
-            self.filter.insert_key(&key.fingerprint, run * RUN_PAGES + index as u64 / PAGE_KEYS, &live_pages);
-        }
+    fn insert_pending_runs(&mut self) {
+        self.filter.insert_runs(&self.pending_runs, self.pool.as_deref());
+        self.pending_runs.clear();
     }
 
     /// Every run must have been added.
-    pub fn finish(self) -> KeyQueue {
-        let (first_run, runs) = (self.range.get_runs().start, self.full_runs.into_values().collect());
-        let full_runs = FullRuns { first_run, runs };
+    pub fn finish(mut self) -> KeyQueue {
+        self.insert_pending_runs();
+        let (mut full_runs, mut tail) = (FullRuns::new(self.range.get_runs().start), Tail::default());
+        for (root, content) in self.runs.into_values() {
+            match content {
+                RunContent::Full(run) => full_runs.push_run(root, run),
+                RunContent::Partial(cells) => tail = Tail::from_cells(cells),
+            }
+        }
         KeyQueue {
-            first_run,
+            first_run: full_runs.first_run,
             tail_run: full_runs.get_end(),
-            full_runs: std::sync::Arc::new(full_runs.into()),
-            tail: self.partial_run.map(|(_, _, cells)| cells).unwrap_or_default(),
+            full_runs: Arc::new(full_runs.into()),
+            tail,
             filter: self.filter,
             front_page: Default::default(),
             is_damaged: Default::default(),

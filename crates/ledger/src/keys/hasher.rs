@@ -1,37 +1,46 @@
-//! Hashes the keys of sealed blocks, and stores each run when it is full.
+//! Hashes the keys of sealed blocks, and encodes their runs.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::manifest::{KeyRange, RUN_KEYS, hash_key_runs};
-use attestlog_types::state::{
-    CHUNK_ACCOUNTS, CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, hash_nodes,
-};
+use attestlog_types::state::{CHUNK_LEVELS, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, hash_nodes};
 use attestlog_types::tables::Cell;
 use attestlog_types::{Domain, Hash};
 use parking_lot::RwLock;
 use zerocopy::IntoBytes;
 
-use super::{FullRuns, KeyQueue, KeyVersion, Run, RunStore, get_full_runs};
-use crate::LedgerConfig;
+use super::{FullRuns, KeyQueue, KeyVersion, RunEncoder, get_full_runs};
 
 pub(crate) struct KeyHasher {
     full_runs: Arc<RwLock<FullRuns>>,
-    store: Option<Arc<dyn RunStore>>,
-    partial_run: PartialRun,
+    /// Both have the keys after the last full run.
+    encoder: RunEncoder,
+    tree: RunTree,
     /// The numbers of the full runs that were hashed last, and their hash.
     full_runs_hash: Option<(Range<u64>, Hash)>,
 }
 
 impl KeyHasher {
     /// Every key of `queue` belongs to a sealed block.
-    pub fn new(queue: &KeyQueue, config: &LedgerConfig) -> Self {
+    pub fn new(queue: &KeyQueue) -> Self {
         let cells = queue.copy_keys_from(queue.full_runs.read().get_end() * RUN_KEYS);
-        Self {
-            full_runs: queue.full_runs.clone(),
-            store: config.run_store.clone(),
-            partial_run: PartialRun { cells, ..PartialRun::default() },
-            full_runs_hash: None,
+        let (encoder, tree) = Default::default();
+        let mut hasher = Self { full_runs: queue.full_runs.clone(), encoder, tree, full_runs_hash: None };
+        hasher.append_keys(&cells);
+        hasher
+    }
+
+    fn append_keys(&mut self, mut cells: &[Cell]) {
+        while !cells.is_empty() {
+            let run_cells;
+            (run_cells, cells) = cells.split_at(cells.len().min(self.encoder.get_room()));
+            self.encoder.append_cells(run_cells);
+            self.tree.append_cells(run_cells);
+            if self.encoder.get_room() == 0 {
+                let (root, run) = (std::mem::take(&mut self.tree).get_root(), self.encoder.take_run());
+                self.full_runs.write().push_run(root, run);
+            }
         }
     }
 
@@ -40,12 +49,8 @@ impl KeyHasher {
         if range.end == 0 {
             return Default::default();
         }
-        self.partial_run.cells.extend_from_slice(added_keys);
-        while let Some((cells, root)) = self.partial_run.take_full_run() {
-            let run = Run::new(&cells, root, self.store.as_deref());
-            self.full_runs.write().runs.push_back(run);
-        }
-        let version = KeyVersion { range, partial_run_root: self.partial_run.compute_root() };
+        self.append_keys(added_keys);
+        let version = KeyVersion { range, partial_run_root: self.tree.get_root() };
         let full_runs = get_full_runs(&range);
         let full_runs_hash = match &self.full_runs_hash {
             Some((runs, hash)) if *runs == full_runs => *hash,
@@ -56,23 +61,24 @@ impl KeyHasher {
     }
 }
 
-/// The keys after the last full run, with a tree that is extended as they arrive.
+/// The tree of one run, which is extended as its keys arrive.
 #[derive(Default)]
-struct PartialRun {
-    /// May exceed one run during a block.
-    cells: Vec<Cell>,
-    /// The tree over the first run, from the leaves. It is right for the first `hashed_count` cells.
+struct RunTree {
+    /// From the leaves up.
     levels: [Vec<Hash>; CHUNK_LEVELS + 1],
-    hashed_count: usize,
+    full_leaf_count: usize,
+    /// The cells after the last full leaf.
+    leaf_cells: Vec<Cell>,
 }
 
-impl PartialRun {
-    /// Returns the chunk root of the first run, or zero without cells.
-    fn compute_root(&mut self) -> Hash {
-        let cells = &self.cells[..self.cells.len().min(CHUNK_ACCOUNTS)];
-        let mut first_index = self.hashed_count / LEAF_ACCOUNTS;
-        let mut hashes =
-            hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, cells[first_index * LEAF_ACCOUNTS..].as_bytes());
+impl RunTree {
+    fn append_cells(&mut self, cells: &[Cell]) {
+        let hash_leaves = |cells: &[Cell]| hash_nodes::<LEAF_BYTES>(&Domain::STATE_LEAF, cells.as_bytes());
+        let (mut first_index, leaf_cells) = (self.full_leaf_count, &mut self.leaf_cells);
+        leaf_cells.extend_from_slice(cells);
+        let (mut hashes, full_leaf_count) = (hash_leaves(leaf_cells), leaf_cells.len() / LEAF_ACCOUNTS);
+        leaf_cells.drain(..full_leaf_count * LEAF_ACCOUNTS);
+        self.full_leaf_count += full_leaf_count;
         for (level, nodes) in self.levels.iter_mut().enumerate() {
             nodes.truncate(first_index);
             nodes.append(&mut hashes);
@@ -84,14 +90,10 @@ impl PartialRun {
                 );
             }
         }
-        self.hashed_count = cells.len();
-        self.levels[CHUNK_LEVELS].first().copied().unwrap_or_default()
     }
 
-    /// Removes the first run if it is full, and returns its cells and root.
-    fn take_full_run(&mut self) -> Option<(Vec<Cell>, Hash)> {
-        let root = (self.cells.len() >= CHUNK_ACCOUNTS).then(|| self.compute_root())?;
-        self.hashed_count = 0;
-        Some((self.cells.drain(..CHUNK_ACCOUNTS).collect(), root))
+    /// Returns the chunk root, or zero without cells.
+    fn get_root(&self) -> Hash {
+        self.levels[CHUNK_LEVELS].first().copied().unwrap_or_default()
     }
 }

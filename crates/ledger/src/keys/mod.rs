@@ -3,10 +3,13 @@
 //! The queue only grows at its end, so the state at any height is a range of it and needs no undo log.
 //! `journal/idempotency-keys.md` compares the designs.
 
+mod attachment;
 mod builder;
+mod capacity_view;
 mod filter;
 mod hasher;
 mod run;
+mod tail;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,14 +20,19 @@ use attestlog_types::manifest::{KeyRange, RUN_KEYS, hash_key_runs};
 use attestlog_types::state::compute_chunk_root;
 use attestlog_types::tables::{Cell, KeyFingerprint, KeyRecord};
 use parking_lot::{Mutex, RwLock};
+use zerocopy::IntoBytes;
 
 pub(crate) use builder::{KeyQueueBuilder, PreparedRun};
-use filter::KeyFilter;
+pub use capacity_view::KeyCapacityView;
 pub(crate) use filter::reserve_filter;
+use filter::{FilterHash, KeyFilter};
 pub(crate) use hasher::KeyHasher;
 pub(crate) use run::FullRuns;
-use run::{PAGE_KEYS, RUN_PAGES, Run};
-pub use run::{RunBytes, RunStore};
+pub use run::RunBytes;
+use run::{PAGE_KEYS, RUN_PAGES, Run, RunEncoder};
+use tail::Tail;
+
+use crate::error::ChecksumError;
 
 /// The queue at one height.
 #[derive(Clone, Copy, Default)]
@@ -32,6 +40,12 @@ pub(crate) struct KeyVersion {
     pub range: KeyRange,
     /// Zero if the last run is full.
     pub partial_run_root: Hash,
+}
+
+struct CachedPage {
+    number: u64,
+    cells: Vec<Cell>,
+    checksum: u32,
 }
 
 pub(crate) struct KeyQueue {
@@ -42,17 +56,17 @@ pub(crate) struct KeyQueue {
     /// The number of the run with which `tail` begins.
     tail_run: u64,
     /// The last keys. It holds those of a full run too, until `trim_tail` finds that run in `full_runs`.
-    tail: Vec<Cell>,
+    tail: Tail,
     filter: KeyFilter,
-    /// The number and the cells of the full run's page that `list_due_keys` read last, because every block looks at it.
-    front_page: Mutex<Option<(u64, Vec<Cell>)>>,
-    /// Set for good once a run could not be read. Results since then are void.
+    /// The page of a full run at which `list_due_keys` stopped last, because every block looks at it.
+    front_page: Mutex<Option<CachedPage>>,
+    /// Set permanently once a read has failed, or has not matched its checksum. Results since then are void.
     is_damaged: AtomicBool,
 }
 
 impl KeyQueue {
     pub fn is_damaged(&self) -> bool {
-        self.is_damaged.load(Ordering::Relaxed)
+        self.is_damaged.load(Ordering::Relaxed) || self.filter.is_damaged()
     }
 
     pub fn get_full_runs(&self) -> &Arc<RwLock<FullRuns>> {
@@ -60,22 +74,44 @@ impl KeyQueue {
     }
 
     fn get_end(&self) -> u64 {
-        self.tail_run * RUN_KEYS + self.tail.len() as u64
+        self.tail_run * RUN_KEYS + self.tail.get_length() as u64
+    }
+
+    /// Records the damage if `result` is an error, and then returns `fallback()`.
+    fn unwrap_checked<T>(&self, result: Result<T, ChecksumError>, fallback: impl FnOnce() -> T) -> T {
+        result.unwrap_or_else(|ChecksumError| {
+            self.is_damaged.store(true, Ordering::Relaxed);
+            fallback()
+        })
+    }
+
+    /// Returns the keys with `numbers`. Zero cells stand in for damaged ones.
+    fn read_tail(&self, numbers: Range<u64>) -> Vec<Cell> {
+        let get_index = |number| (number - self.tail_run * RUN_KEYS) as usize;
+        let indexes = get_index(numbers.start)..get_index(numbers.end);
+        self.unwrap_checked(self.tail.read_cells(indexes.clone()), || vec![Cell::ZERO; indexes.len()])
     }
 
     /// Returns the cells of consecutive `pages` of one run. Zero cells stand in for unreadable ones.
     fn read_pages(&self, pages: Range<u64>) -> Vec<Cell> {
-        let cell_count = ((pages.end - pages.start) * PAGE_KEYS) as usize;
-        if let Some(offset) = (pages.start * PAGE_KEYS).checked_sub(self.tail_run * RUN_KEYS) {
-            let cells = &self.tail[offset as usize..];
-            return cells[..cell_count.min(cells.len())].to_vec();
+        if pages.start / RUN_PAGES >= self.tail_run {
+            return self.read_tail(pages.start * PAGE_KEYS..self.get_end().min(pages.end * PAGE_KEYS));
         }
-        let (first_page, full_runs) = ((pages.start % RUN_PAGES) as usize, self.full_runs.read());
-        let run = full_runs.get_run(pages.start / RUN_PAGES);
-        run.read_pages(first_page..first_page + (pages.end - pages.start) as usize).unwrap_or_else(|| {
-            self.is_damaged.store(true, Ordering::Relaxed);
-            vec![Cell::ZERO; cell_count]
-        })
+        let (first_page, page_count) =
+            ((pages.start % RUN_PAGES) as usize, (pages.end - pages.start) as usize);
+        let full_runs = self.full_runs.read();
+        let cells =
+            full_runs.get_run(pages.start / RUN_PAGES).read_pages(first_page..first_page + page_count);
+        self.unwrap_checked(cells, || vec![Cell::ZERO; page_count * PAGE_KEYS as usize])
+    }
+
+    /// Starts the read from disk of consecutive `pages` of one run.
+    fn prefetch_pages(&self, pages: Range<u64>) {
+        if pages.start / RUN_PAGES < self.tail_run {
+            let (first_page, full_runs) = ((pages.start % RUN_PAGES) as usize, self.full_runs.read());
+            let run = full_runs.get_run(pages.start / RUN_PAGES);
+            run.prefetch_pages(first_page..first_page + (pages.end - pages.start) as usize);
+        }
     }
 
     /// Returns the cells that the run `run` has in the state with `range`, without checking them.
@@ -85,22 +121,23 @@ impl KeyQueue {
         cells
     }
 
-    /// Starts loading the part of the filter that `find_key` needs.
+    /// Starts loading the part of the filter that `prefetch_key` needs.
     pub fn prefetch_filter(&self, fingerprints: impl Iterator<Item = KeyFingerprint>) {
-        self.filter.prefetch_keys(fingerprints);
+        self.filter.prefetch_tags(fingerprints);
     }
 
-    /// Starts the reads from disk that `find_key` needs.
+    /// Starts the loads from memory and disk that `find_key` and `push_key` need.
     #[inline(always)]
-    pub fn prefetch_pages(&self, fingerprint: &KeyFingerprint, range: &KeyRange) {
-        if !self.filter.may_contain(fingerprint) {
-            return;
+    pub fn prefetch_key(&self, fingerprint: &KeyFingerprint, range: &KeyRange) {
+        let hash = self.filter.hash_key(fingerprint);
+        if self.filter.prefetch_insertion(hash) {
+            self.find_pages(hash, range).into_iter().for_each(|page| self.prefetch_pages(page..page + 1));
         }
-        for page in self.filter.find_pages(fingerprint, &get_pages(range)) {
-            if page / RUN_PAGES < self.tail_run {
-                self.full_runs.read().get_run(page / RUN_PAGES).prefetch_page((page % RUN_PAGES) as usize);
-            }
-        }
+    }
+
+    #[cold]
+    fn find_pages(&self, hash: FilterHash, range: &KeyRange) -> Vec<u64> {
+        self.unwrap_checked(self.filter.find_pages(hash, &get_pages(range)), Vec::new)
     }
 
     /// Returns the last key in `range` with `fingerprint` whose deadline is after `time_ms`.
@@ -111,7 +148,8 @@ impl KeyQueue {
         range: &KeyRange,
         time_ms: u64,
     ) -> Option<KeyRecord> {
-        self.filter.may_contain(fingerprint).then(|| self.search_pages(fingerprint, range, time_ms))?
+        let may_contain = self.filter.may_contain(self.filter.hash_key(fingerprint));
+        may_contain.then(|| self.search_pages(fingerprint, range, time_ms))?
     }
 
     #[cold]
@@ -121,7 +159,7 @@ impl KeyQueue {
         range: &KeyRange,
         time_ms: u64,
     ) -> Option<KeyRecord> {
-        let mut pages = self.filter.find_pages(fingerprint, &get_pages(range));
+        let mut pages = self.find_pages(self.filter.hash_key(fingerprint), range);
         // The filter's order differs between nodes, and the copies of a renewed key have different deadlines.
         pages.sort_unstable();
         pages.into_iter().rev().find_map(|page| {
@@ -134,31 +172,48 @@ impl KeyQueue {
     /// Returns the keys at the front of `range` whose deadline is at most `time_ms`, up to `max_count`.
     pub fn list_due_keys(&self, range: &KeyRange, time_ms: u64, max_count: usize) -> Vec<KeyRecord> {
         let (mut due_keys, mut front_page) = (Vec::new(), self.front_page.lock());
-        for page in get_pages(range) {
-            let (_, cells) = match &mut *front_page {
-                Some(cached) if cached.0 == page && page / RUN_PAGES < self.tail_run => cached,
-                front_page => front_page.insert((page, self.read_pages(page..page + 1))),
+        for number in get_pages(range) {
+            let cached = front_page.take().filter(|it| it.number == number);
+            let cached = cached.filter(|it| crc32fast::hash(it.cells.as_bytes()) == it.checksum);
+            let (cells, checksum) = match cached {
+                Some(CachedPage { cells, checksum, .. }) => (cells, Some(checksum)),
+                None => (self.read_front_page(number), None),
             };
-            for key in iter_keys(page, cells, range) {
-                if key.deadline_ms > time_ms || due_keys.len() == max_count {
-                    return due_keys;
+            let is_last = !iter_keys(number, &cells, range).all(|key| {
+                let is_due = key.deadline_ms <= time_ms && due_keys.len() < max_count;
+                due_keys.extend(is_due.then_some(key));
+                is_due
+            });
+            if is_last {
+                if number / RUN_PAGES < self.tail_run {
+                    let checksum = checksum.unwrap_or_else(|| crc32fast::hash(cells.as_bytes()));
+                    *front_page = Some(CachedPage { number, cells, checksum });
                 }
-                due_keys.push(key);
+                break;
             }
         }
         due_keys
     }
 
+    /// Also starts the read of the next run, which has probably left the page cache during the key period.
+    fn read_front_page(&self, page: u64) -> Vec<Cell> {
+        if page.is_multiple_of(RUN_PAGES) {
+            self.prefetch_pages(page + RUN_PAGES..page + 2 * RUN_PAGES);
+        }
+        self.read_pages(page..page + 1)
+    }
+
     #[inline(always)]
     pub fn push_key(&mut self, key: KeyRecord) {
         let page = self.get_end() / PAGE_KEYS;
-        self.filter.insert_key(&key.fingerprint, page, &(self.first_run * RUN_PAGES..page + 1));
-        self.tail.push(zerocopy::transmute!(key));
+        let hash = self.filter.hash_key(&key.fingerprint);
+        self.filter.insert_hash(hash, page, &(self.first_run * RUN_PAGES..page + 1));
+        self.tail.push_cell(zerocopy::transmute!(key));
     }
 
     /// Returns the keys from the number `first` on, which have been pushed since `trim_tail`.
     pub fn copy_keys_from(&self, first: u64) -> Vec<Cell> {
-        self.tail[(first - self.tail_run * RUN_KEYS) as usize..].to_vec()
+        self.read_tail(first..self.get_end())
     }
 
     /// Frees the keys in the tail that `full_runs` has.
@@ -166,7 +221,7 @@ impl KeyQueue {
         let full_runs = self.full_runs.read();
         self.first_run = full_runs.first_run;
         if self.tail_run < full_runs.get_end() {
-            self.tail.drain(..((full_runs.get_end() - self.tail_run) * RUN_KEYS) as usize);
+            self.tail.remove_first(((full_runs.get_end() - self.tail_run) * RUN_KEYS) as usize);
             self.tail_run = full_runs.get_end();
             *self.front_page.get_mut() = None;
         }
@@ -190,22 +245,29 @@ impl KeyQueue {
 
     pub fn get_run_root(&self, run: u64, version: &KeyVersion) -> Hash {
         let is_full = get_full_runs(&version.range).contains(&run);
-        if is_full { self.full_runs.read().get_run(run).root } else { version.partial_run_root }
+        if is_full { self.full_runs.read().get_root(run) } else { version.partial_run_root }
     }
 
     /// Removes the keys from the number `end` on. The `KeyHasher` must then be created again.
     pub fn truncate(&mut self, end: u64) {
         let run = end / RUN_KEYS;
         if run < self.tail_run {
-            (self.tail, self.tail_run) = (self.read_pages(run * RUN_PAGES..(run + 1) * RUN_PAGES), run);
+            self.tail = Tail::from_cells(self.read_pages(run * RUN_PAGES..(run + 1) * RUN_PAGES));
+            self.tail_run = run;
         }
         self.full_runs.write().truncate(run);
         self.tail.truncate((end - self.tail_run * RUN_KEYS) as usize);
         *self.front_page.get_mut() = None;
     }
 
-    pub fn get_filter_bytes(&self) -> usize {
-        self.filter.get_allocated_bytes()
+    #[cfg(feature = "fault-injection")]
+    pub fn corrupt_filter(&mut self, fingerprint: &KeyFingerprint, bit: usize) {
+        self.filter.corrupt_home(self.filter.hash_key(fingerprint), bit);
+    }
+
+    /// Returns the memory of the filter and of the full runs.
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.filter.get_allocated_bytes() + self.full_runs.read().get_allocated_bytes()
     }
 }
 

@@ -7,6 +7,7 @@ use attestlog_types::{
 };
 
 use super::payments::Party;
+use super::usage::get_total_usage;
 use super::{GroupUndo, Interpreter, Request, require};
 use crate::MAX_ACCOUNTS;
 use crate::signer_table::is_active_administrator;
@@ -78,7 +79,7 @@ impl<S: StateStore> Interpreter<'_, S> {
         content: [u8; 16],
         code: u16,
     ) -> Result<(), ResultCode> {
-        require(index == self.get_total_usage(Resource::BatchRecords), ResultCode::BatchConflict)?;
+        require(index == get_total_usage(self.store, Resource::BatchRecords), ResultCode::BatchConflict)?;
         self.reserve_capacity(Resource::BatchRecords, request.signer)?;
         let (time_ms, position) =
             (request.operation.id.get_time_ms(), self.context.first_position + request.index as u64);

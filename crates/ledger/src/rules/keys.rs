@@ -3,19 +3,23 @@
 use std::ops::ControlFlow;
 
 use attestlog_types::key_lookup::KeyLookup;
-use attestlog_types::protocol_version::KEY_RENEWAL_VERSION;
+use attestlog_types::protocol_version::{KEY_RENEWAL_VERSION, LARGE_KEY_QUEUE_VERSION};
 use attestlog_types::tables::{KeyFingerprint, KeyRecord, Resource};
 use attestlog_types::{Effect, Operation, Permissions, ResultCode, SignerIndex};
 
 use super::Interpreter;
+use super::usage::get_total_usage;
 use crate::store::StateStore;
 
 /// A renewal lasts this much longer than a key period, so the queue gains at most one copy of a key in this time.
 const RENEWAL_MARGIN_MS: u64 = 60_000;
 /// Renewals with that margin may exceed `max_keys` by an eighth, and at least by this.
 const MIN_RENEWAL_RESERVE: u64 = 65_536;
-/// The filter and the manifest hold 2^32 keys. Only a `max_keys` above 1.2 billion lets renewals reach this.
-const MAX_QUEUED_KEYS: u64 = 7 << 29;
+
+/// The filter and the manifest hold 2^33 keys. Only a `max_keys` above a third of this lets renewals reach it.
+fn get_max_queued_keys(protocol_version: u16) -> u64 {
+    if protocol_version >= LARGE_KEY_QUEUE_VERSION { 7 << 30 } else { 7 << 29 }
+}
 
 impl<S: StateStore> Interpreter<'_, S> {
     /// Checks the key of the group whose member `first` is at `first_index`. Breaks if that decides `results`.
@@ -89,7 +93,8 @@ impl<S: StateStore> Interpreter<'_, S> {
         if self.context.protocol_version >= KEY_RENEWAL_VERSION
             && let Some(lookup) = KeyLookup::from_first_member(first)
             && key.deadline_ms <= lookup.retain_until_ms.min(period_end_ms)
-            && let key_count @ ..MAX_QUEUED_KEYS = self.get_total_usage(Resource::Keys)
+            && let key_count = get_total_usage(self.store, Resource::Keys)
+            && key_count < get_max_queued_keys(self.context.protocol_version)
         {
             // With a margin of a whole period, the queue holds at most two more copies of each key.
             let is_within_reserve = key_count < max_keys + MIN_RENEWAL_RESERVE.max(max_keys / 8);

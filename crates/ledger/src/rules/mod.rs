@@ -22,7 +22,7 @@ use attestlog_types::{
 
 pub(crate) use holds::{ExpiryClock, list_expiries, list_expiring_slots};
 pub use preview::{preview_opening, preview_transfer};
-pub(crate) use usage::TOTAL_USAGE_SLOT;
+pub(crate) use usage::{TOTAL_USAGE_SLOT, count_free_capacity};
 
 use crate::history::Version;
 use crate::registry::Registry;

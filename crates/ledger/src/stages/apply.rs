@@ -103,6 +103,7 @@ impl Ledger {
         state.unsealed_blocks.push(UnsealedBlock { height, old_cells: old_cells.clone(), parent_extent });
         self.config.report_stage(Stage::WriteSet);
         state.check_keys_intact(height - 1)?;
+        self.check_ids_intact()?;
         let extent = state.get_extent();
         Ok(AppliedBlock {
             ticket,
@@ -120,7 +121,7 @@ impl Ledger {
 }
 
 impl State {
-    /// Fails once a run of keys has been unreadable. The error names `height`.
+    /// Fails once a part of the keys has been unreadable or damaged. The error names `height`.
     pub fn check_keys_intact(&self, height: u64) -> Result<(), ReadError> {
         let damage = ReadError::DamagedState { height, part: "keys", slot: 0 };
         if self.keys.is_damaged() { Err(damage) } else { Ok(()) }

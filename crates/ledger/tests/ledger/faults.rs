@@ -1,10 +1,10 @@
 //! Injected nondeterminism and damaged records.
 
-use attestlog_ledger::{ExecutionFault, ExecutionPath, ReadError};
+use attestlog_ledger::{ExecutionError, ExecutionFault, ExecutionPath, ReadError};
 use attestlog_types::state::CHUNK_ACCOUNTS;
 use attestlog_types::{Account, Action, Operation};
 
-use crate::fixture::{Fixture, PATHS, copy_ledger, finish_builder};
+use crate::fixture::{Fixture, PATHS, copy_ledger, create_key, finish_builder};
 
 fn is_damaged<T>(result: Result<T, ReadError>) -> bool {
     matches!(result, Err(ReadError::DamagedState { .. }))
@@ -122,5 +122,37 @@ fn damaged_index_reports_no_existing_account_or_hold_as_absent() {
         let ledger = finish_builder(builder, &fixture.ledger, 1);
         assert!(ledger.read_account(3, 1).unwrap().is_some());
         assert!(ledger.read_hold(hold.id, 1).unwrap().is_some());
+    }
+}
+
+#[test]
+fn flipped_bit_of_a_remembered_id_or_the_key_filter_pays_nothing_again_and_is_repaired() {
+    let mut fixture = Fixture::new(2);
+    let payment = Operation { idempotency_key: Some(create_key(1)), ..fixture.create_transfer(1, 2, 5) };
+    let retry = Operation { id: fixture.create_id(), ..payment };
+    let blocks = [fixture.build_block(&[payment]), fixture.build_block(&[payment, retry])];
+    assert_eq!(fixture.get_balance(2), 1_000_005);
+    // The position, the checksum and the id; a tag, the length and a page number.
+    for (part, bit) in [0, 40, 127]
+        .map(|bit| ("remembered ids", bit))
+        .into_iter()
+        .chain([0, 480, 512].map(|bit| ("keys", bit)))
+    {
+        let mut ledger = copy_ledger(&fixture.ledger, 0);
+        ledger.execute_block(&blocks[0], ExecutionPath::Tuned).unwrap();
+        if part == "keys" {
+            ledger.corrupt_key_filter(create_key(1), bit as usize);
+        } else {
+            assert!(ledger.corrupt_remembered_id(payment.id, bit));
+            assert!(is_damaged(ledger.find_ids(&[payment.id])));
+        }
+        let error = ledger.execute_block(&blocks[1], ExecutionPath::Tuned).unwrap_err();
+        let expected = ReadError::DamagedState { height: 1, part, slot: 0 };
+        assert_eq!(error, ExecutionError::Unreadable(expected), "bit {bit} of the {part}");
+
+        let builder = ledger.into_state_builder(fixture.ledger.read_manifest(1).unwrap()).unwrap();
+        let mut ledger = finish_builder(builder, &fixture.ledger, 1);
+        ledger.restore_ids(&blocks[0]);
+        assert_eq!(ledger.execute_block(&blocks[1], ExecutionPath::Tuned), Ok(()));
     }
 }

@@ -1,14 +1,14 @@
 //! Idempotency keys across full runs: rollback, expiry, pins, state transfer and a damaged store.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use attestlog_ledger::{ExecutionError, ExecutionPath, LedgerConfig, ReadError, RunBytes, RunStore};
+use attestlog_ledger::{ExecutionError, ExecutionPath, Ledger, ReadError, RunBytes};
 use attestlog_types::chunk::ChunkId;
 use attestlog_types::manifest::{KeyRange, RUN_KEYS};
-use attestlog_types::state::generate_accounts;
 use attestlog_types::{Block, Effect, Operation};
 
 use crate::fixture::{Fixture, copy_ledger, create_key, finish_builder};
@@ -16,29 +16,15 @@ use crate::fixture::{Fixture, copy_ledger, create_key, finish_builder};
 const KEY_PERIOD_MS: u64 = 86_400_000;
 
 /// Every stored run holds a reference to `is_first_run_damaged`, which `count_runs` relies on.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct TestStore {
     is_first_run_damaged: Arc<AtomicBool>,
-    is_full: Arc<AtomicBool>,
-    has_stored: Arc<AtomicBool>,
 }
 
 struct TestRun {
     bytes: Vec<u8>,
     is_first: bool,
     is_first_run_damaged: Arc<AtomicBool>,
-}
-
-impl RunStore for TestStore {
-    fn store_run(&self, bytes: &[u8]) -> Option<Box<dyn RunBytes>> {
-        let is_first = !self.has_stored.swap(true, Ordering::Relaxed);
-        let run = TestRun {
-            bytes: bytes.to_vec(),
-            is_first,
-            is_first_run_damaged: self.is_first_run_damaged.clone(),
-        };
-        (!self.is_full.load(Ordering::Relaxed)).then(|| Box::new(run) as _)
-    }
 }
 
 impl RunBytes for TestRun {
@@ -50,14 +36,23 @@ impl RunBytes for TestRun {
 }
 
 impl TestStore {
-    fn create_fixture(&self) -> Fixture {
-        let config = LedgerConfig { run_store: Some(Arc::new(self.clone())), ..LedgerConfig::default() };
-        Fixture::with_accounts(generate_accounts(2).collect(), config)
+    /// Attaches the runs that `source` has at its tip to `ledger`, as a snapshot does.
+    fn attach_runs(&self, ledger: &Ledger, source: &Ledger) {
+        let height = source.get_tip().height;
+        let read_bytes = |index| (index, source.read_chunk(height, index).unwrap().encode().to_vec());
+        let manifest = source.read_manifest(height).unwrap();
+        let mut chunks = BTreeMap::from_iter(manifest.list_chunk_indexes().into_iter().map(read_bytes));
+        ledger.attach_runs(&manifest, |index| {
+            Some(Box::new(TestRun {
+                bytes: chunks.remove(&index)?,
+                is_first: index == ChunkId::KeyRun(0).get_index(),
+                is_first_run_damaged: self.is_first_run_damaged.clone(),
+            }))
+        });
     }
 
-    /// Excludes this value and the ledger's copy.
     fn count_runs(&self) -> usize {
-        Arc::strong_count(&self.is_first_run_damaged) - 2
+        Arc::strong_count(&self.is_first_run_damaged) - 1
     }
 }
 
@@ -82,12 +77,13 @@ fn list_first_positions(block: &Block) -> Vec<Option<u64>> {
 }
 
 #[test]
-fn keys_of_full_runs_are_found_by_a_copy_a_replay_and_a_trace_and_while_the_store_is_full() {
-    let store = TestStore::default();
-    let mut fixture = store.create_fixture();
+fn keys_of_stored_and_unstored_runs_are_found_also_by_a_copy_a_replay_and_a_trace() {
+    let (store, mut fixture) = (TestStore::default(), Fixture::new(2));
     let mut blocks =
         vec![send_keys(&mut fixture, 0..1000), send_keys(&mut fixture, 1000..2 * RUN_KEYS + 1000)];
-    store.is_full.store(true, Ordering::Relaxed);
+    let byte_count = fixture.ledger.get_key_bytes();
+    store.attach_runs(&fixture.ledger, &fixture.ledger);
+    assert!(fixture.ledger.get_key_bytes() < byte_count - 2 * 3 * RUN_KEYS as usize);
     blocks.push(send_keys(&mut fixture, 2 * RUN_KEYS + 1000..3 * RUN_KEYS));
     assert_eq!(store.count_runs(), 2);
     let retried = (0..3 * RUN_KEYS).step_by(97).chain([RUN_KEYS - 1, RUN_KEYS, 3 * RUN_KEYS - 1]);
@@ -109,14 +105,18 @@ fn keys_of_full_runs_are_found_by_a_copy_a_replay_and_a_trace_and_while_the_stor
 
 #[test]
 fn rollback_across_a_full_run_forgets_exactly_the_later_keys() {
-    let store = TestStore::default();
-    let mut fixture = store.create_fixture();
+    let (store, mut fixture) = (TestStore::default(), Fixture::new(2));
     let parent = send_keys(&mut fixture, 0..RUN_KEYS - 300);
     send_keys(&mut fixture, RUN_KEYS - 300..2 * RUN_KEYS + 5);
+    let abandoned = copy_ledger(&fixture.ledger, 2);
+    store.attach_runs(&fixture.ledger, &abandoned);
+    assert_eq!(store.count_runs(), 2);
     fixture.ledger.rollback_to(parent.get_hash()).unwrap();
     assert_eq!(store.count_runs(), 0);
 
     let block = send_keys(&mut fixture, (RUN_KEYS - 301..2 * RUN_KEYS + 5).rev());
+    store.attach_runs(&fixture.ledger, &abandoned);
+    assert_eq!(store.count_runs(), 0, "the runs have other roots");
     let positions = list_first_positions(&block);
     assert_eq!(positions.iter().flatten().collect::<Vec<_>>(), [&(RUN_KEYS - 301)]);
     assert_eq!(copy_ledger(&fixture.ledger, 1).execute_block(&block, ExecutionPath::Plain), Ok(()));
@@ -124,12 +124,12 @@ fn rollback_across_a_full_run_forgets_exactly_the_later_keys() {
 
 #[test]
 fn due_keys_are_free_before_their_removal_and_runs_stay_while_a_pin_needs_them() {
-    let store = TestStore::default();
-    let mut fixture = store.create_fixture();
+    let (store, mut fixture) = (TestStore::default(), Fixture::new(2));
     let bound_ms = fixture.time_ms;
     send_keys(&mut fixture, 0..2 * RUN_KEYS);
     send_keys(&mut fixture, 2 * RUN_KEYS..3 * RUN_KEYS);
     fixture.finalize_and_release();
+    store.attach_runs(&fixture.ledger, &fixture.ledger);
     let (pin, manifest) = (fixture.ledger.pin_height(2).unwrap(), fixture.ledger.read_manifest(2));
 
     fixture.time_ms = bound_ms + KEY_PERIOD_MS - 1;
@@ -161,8 +161,9 @@ fn damaged_run_stops_execution_instead_of_paying_again_and_only_it_is_repaired()
         send_keys(&mut source, [u64::MAX]),
         send_keys(&mut source, [300]),
     ];
-    let mut ledger = store.create_fixture().ledger;
+    let mut ledger = Fixture::new(2).ledger;
     blocks[..2].iter().for_each(|block| ledger.execute_block(block, ExecutionPath::Tuned).unwrap());
+    store.attach_runs(&ledger, &source.ledger);
     store.is_first_run_damaged.store(true, Ordering::Relaxed);
     let error = ledger.execute_block(&blocks[2], ExecutionPath::Tuned).unwrap_err();
     assert!(

@@ -129,7 +129,7 @@ impl EpochConfig {
                 ));
             }
         }
-        self.limits.validate(genesis)?;
+        self.limits.validate(genesis, self.protocol_version)?;
         let (mut names, mut key_owners) = (BTreeSet::new(), BTreeMap::new());
         for node @ Member { name, public_key, .. } in nodes {
             node.validate()?;

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::GenesisDocument;
+use crate::protocol_version::LARGE_KEY_QUEUE_VERSION;
 
 const DAY_SECONDS: u32 = 86_400;
 
@@ -31,24 +32,27 @@ impl EpochLimits {
 
     /// Returns the limits of epoch 0. Changing these constants would change how existing logs replay.
     pub fn from_genesis(genesis: &GenesisDocument) -> Self {
+        let has_large_key_queue = genesis.protocol_version >= Some(LARGE_KEY_QUEUE_VERSION);
         Self {
             max_clock_skew_ms: genesis.max_clock_skew_ms,
             block_interval_ms: genesis.block_interval_ms,
             max_accounts: genesis.account_count.saturating_add(40_000_000).min(1 << 30),
             max_holds: 8_000_000,
-            max_keys: 160_000_000,
+            // One signer's share of the first holds a day of 25,000 transfers/s, in payments of three.
+            max_keys: if has_large_key_queue { 1_000_000_000 } else { 160_000_000 },
             max_batch_records: 1_000_000,
             signer_share_percent: 75,
             key_period_seconds: DAY_SECONDS,
         }
     }
 
-    pub(super) fn validate(&self, genesis: &GenesisDocument) -> Result<(), String> {
+    pub(super) fn validate(&self, genesis: &GenesisDocument, protocol_version: u16) -> Result<(), String> {
+        let key_limit = if protocol_version >= LARGE_KEY_QUEUE_VERSION { 1 << 32 } else { 1 << 31 };
         let bounded_values = [
             ("block_interval_ms", u64::from(self.block_interval_ms.unwrap_or(1)), 1..=200),
             ("max_accounts", self.max_accounts, 1..=1 << 30),
             ("max_holds", self.max_holds, 1..=1 << 27),
-            ("max_keys", self.max_keys, 1..=1 << 31),
+            ("max_keys", self.max_keys, 1..=key_limit),
             ("max_batch_records", self.max_batch_records, 1..=1 << 26),
             ("signer_share_percent", self.signer_share_percent.into(), 1..=100),
             (

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::state::compute_next_epoch_hash;
-use super::{EpochChain, EpochConfig, EpochProof, EpochProposal, Readiness, SignedProposal};
+use super::{EpochChain, EpochConfig, EpochProof, EpochProposal, EpochState, Readiness, SignedProposal};
 use crate::recovery::{DiskNonce, RecoveryApproval, RecoveryProof, RecoveryProposal};
 use crate::testing::{TestCluster, build_unexecuted_block, derive_test_key};
 use crate::wire::encode_frame;
@@ -118,6 +118,21 @@ impl TestKeys {
 }
 
 impl TestCluster {
+    /// Returns the envelopes with `ids` that schedule and activate `config` as the successor of the current epoch of
+    /// `state`, in a block of the time of the first id.
+    pub fn sign_epoch_change(
+        &self,
+        keys: &TestKeys,
+        state: &EpochState,
+        config: &EpochConfig,
+        ids: [TransferId; 2],
+    ) -> [Envelope; 2] {
+        let proposal =
+            keys.sign_proposal(&state.current, state.create_proposal(&self.genesis, config.clone()));
+        let statements = keys.sign_readiness(config, ids[0].get_time_ms() * 1000);
+        [self.sign_schedule_envelope(ids[0], &proposal), self.sign_activation_envelope(ids[1], &statements)]
+    }
+
     pub fn sign_schedule_envelope(&self, id: TransferId, signed: &SignedProposal) -> Envelope {
         self.sign_attachment(id, &encode_frame(signed), |attachment_hash| Action::ScheduleEpoch {
             attachment_hash,
