@@ -47,6 +47,8 @@ def test_full_key_capacity_is_named_until_the_documented_step_raises_it(cluster,
         wait_for_message(cluster, server, "capacity_full", text)
 
     assert send_operations(cluster, payment, key="last")[1]["results"][0]["status"] == "pending"
+    assert submit_for_codes(cluster, payment, key="order-0") == ["committed"]
+    assert "capacity_exceeded" not in str(cluster.fetch_json("/v1/log?from=0")["entries"])
     wait_for_message(cluster, GATEWAY, "pending_results", "capacity for idempotency keys is full")
     assert cluster.fetch_status(GATEWAY)["ready"]
     assert cluster.submit_transfers(make_transfer(3, 4, 1))[0]["status"] == "committed"

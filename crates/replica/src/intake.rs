@@ -240,7 +240,7 @@ impl Intake {
         }
     }
 
-    fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {
+    pub(crate) fn refuse_envelope(&mut self, hash: &Hash, refusal: Refusal) {
         self.answer_envelope(hash, || Answer::Refusal(refusal.clone()));
     }
 

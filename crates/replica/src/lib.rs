@@ -10,6 +10,7 @@ mod duplicate_filter;
 mod executor;
 mod facts;
 mod intake;
+mod key_gate;
 mod lookup;
 mod pipeline;
 mod queries;

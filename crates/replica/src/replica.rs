@@ -15,6 +15,7 @@ use attestlog_types::{
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 
 use crate::intake::{IntakeEvents, SharedStreams};
+use crate::key_gate::KeyGate;
 use crate::{FinalChain, Intake, IntakeLimits, Requester, TraceHook};
 
 /// Lock order: `ledger`, then `intake`, then any one of the others.
@@ -41,6 +42,7 @@ pub struct Replica {
     commit_height: Mutex<Option<u64>>,
     /// The latest final signers that the intake could read without waiting.
     pub(crate) final_signers: Mutex<Arc<SignerTable>>,
+    pub(crate) key_gate: Mutex<KeyGate>,
     pub(crate) is_state_damaged: AtomicBool,
 }
 
@@ -63,6 +65,7 @@ impl Replica {
             served_states: Mutex::default(),
             verified_votes: Mutex::default(),
             commit_height: Mutex::default(),
+            key_gate: Mutex::new(KeyGate::new()),
             is_state_damaged: AtomicBool::new(false),
         }
     }

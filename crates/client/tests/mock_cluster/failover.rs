@@ -39,7 +39,7 @@ async fn submit_across_handover(
     describe_outcomes(&outcomes)[0]
 }
 
-fn create_refusal(request_id: u64, refusal: Refusal) -> Vec<ServerMessage> {
+pub fn create_refusal(request_id: u64, refusal: Refusal) -> Vec<ServerMessage> {
     vec![ServerMessage::Refused { request_id, refusal }]
 }
 

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attestlog_client::{Outcome, PendingCause, SubmitterConfig, generate_id, get_unix_time_us};
-use attestlog_types::wire::{Answer, Query, QueryError};
+use attestlog_types::wire::{Answer, Query, QueryError, Refusal};
 use attestlog_types::{Action, KeyHash, Operation, ResultCode, TransferId};
 use parking_lot::Mutex;
 
 use crate::cluster::*;
+use crate::failover::create_refusal;
 
 fn add_key(operation: Operation) -> Operation {
     Operation { idempotency_key: Some(KeyHash::new("default", "order-17").unwrap()), ..operation }
@@ -156,6 +157,33 @@ async fn group_is_pending_while_the_capacity_for_keys_is_full() {
     cluster.lock_chain().end_epoch(|config| config.limits.max_keys = 100);
     assert_eq!(describe_outcomes(&submitter.submit(create_attempt()).await.unwrap()), ["committed"; 2]);
     assert_eq!(count_payments(&cluster), 3);
+}
+
+#[tokio::test]
+async fn new_key_is_pending_only_if_every_sequencer_refuses_it_and_delays_no_other_group() {
+    for full_sequencers in [&[FIRST_SEQUENCER][..], &[FIRST_SEQUENCER, SECOND_SEQUENCER]] {
+        let cluster = MockCluster::start();
+        cluster.set_accepting(SECOND_SEQUENCER, true);
+        for sequencer in full_sequencers {
+            cluster.set_submit_handler(*sequencer, |chain, request_id, envelope| {
+                let operations = envelope.get_operations().iter();
+                let is_affected = Vec::from_iter(operations.map(|it| it.idempotency_key.is_some()));
+                match is_affected.contains(&true) {
+                    true => create_refusal(request_id, Refusal::KeyCapacityFull { is_affected }),
+                    false => chain.include_envelope(request_id, envelope),
+                }
+            });
+        }
+        let submitter = cluster.start_submitter().await;
+        wait_until(|| submitter.get_statistics().accepting_sequencers.len() == 2).await;
+        let call = submitter.submit(vec![create_transfer(1), add_key(create_transfer(2))]);
+        let outcomes =
+            tokio::time::timeout(LONG_TIMEOUT / 2, call).await.expect("no deadline ends it").unwrap();
+        let is_pending = matches!(outcomes[1], Outcome::Pending(PendingCause::KeyCapacityExceeded));
+        assert!(matches!(outcomes[0], Outcome::Committed(_)), "{outcomes:?}");
+        assert_eq!(is_pending, full_sequencers.len() == 2, "{outcomes:?}");
+        assert_eq!(count_payments(&cluster), 3 - full_sequencers.len());
+    }
 }
 
 #[tokio::test]

@@ -219,6 +219,7 @@ impl Replica {
             || replies.into_iter().for_each(|reply| reply.send_frames(&self.trace_hook)),
             || self.refuse_invalid_envelopes(&mut envelopes, pool),
         );
+        self.refuse_excess_keys(&mut envelopes);
         self.trace_hook.report_envelopes(&envelopes, EnvelopeEvent::Verified);
         drop(old_blocks);
         let mut intake = self.intake.lock();

@@ -57,7 +57,7 @@ impl Engine {
         statistics.accepting_sequencers.extend(is_accepting.then_some(node));
     }
 
-    /// No refusal ends an envelope: the sequencer may lie, and another may hold a copy.
+    /// No single refusal ends an envelope: the sequencer may lie, and another may hold a copy.
     fn handle_refusal(&mut self, index: usize, request_id: RequestId, refusal: Refusal) {
         let was_held = self.router.get_link(index).record_answer(request_id, self.now.instant);
         let Some(routed) = self.envelopes.get(&request_id).filter(|_| was_held) else { return };
@@ -69,6 +69,9 @@ impl Engine {
                 self.router.handle_returned_envelope(index, request_id, self.now.instant);
             }
             return;
+        }
+        if let Refusal::KeyCapacityFull { is_affected } = &refusal {
+            return self.handle_full_key_capacity(index, request_id, is_affected);
         }
         if let Refusal::MissingPermission { is_affected } = &refusal
             && self.split_envelope(request_id, is_affected)
@@ -89,6 +92,30 @@ impl Engine {
                 request_id: Some(request_id),
                 suspected_signer: routed.suspected_signer,
                 ..Lookup::from_parts(parts)
+            });
+        }
+    }
+
+    /// Reports new keys as pending once every connected sequencer has refused them, so that they hold no capacity until
+    /// their deadline.
+    fn handle_full_key_capacity(&mut self, index: usize, request_id: RequestId, is_affected: &[bool]) {
+        if is_affected.contains(&false) {
+            if !self.split_envelope(request_id, is_affected) {
+                self.router.handle_returned_envelope(index, request_id, self.now.instant);
+            }
+            return;
+        }
+        let routed = self.envelopes.get_mut(&request_id).expect("the envelope is still routed");
+        routed.full_sequencers.push(index);
+        self.submissions.set_cause(&routed.parts, &PendingCause::KeyCapacityExceeded);
+        if !self.router.iter_connected_sequencers().all(|other| routed.full_sequencers.contains(&other)) {
+            self.router.handle_refusal(index, request_id, self.now.instant);
+            return self.router.handle_inconclusive_lookup(request_id, self.now.instant);
+        }
+        for part in self.remove_envelope(request_id).into_iter().flat_map(|routed| routed.parts) {
+            self.submissions.update(part.submission_id, |submission| {
+                let outcome = Outcome::Pending(PendingCause::KeyCapacityExceeded);
+                part.range.for_each(|index| submission.resolve_operation(index, outcome.clone()));
             });
         }
     }
@@ -124,7 +151,7 @@ impl Engine {
     }
 
     /// Replaces an envelope with one of the groups that `is_affected` flags and one of the others, so that these do not
-    /// wait for a permission. Returns false if the envelope must stay as it is.
+    /// wait for a permission or for capacity. Returns false if the envelope must stay as it is.
     fn split_envelope(&mut self, request_id: RequestId, is_affected: &[bool]) -> bool {
         let Some(routed) =
             self.envelopes.get(&request_id).filter(|it| it.relay_origin.is_none() && !it.was_split)
