@@ -27,7 +27,7 @@ pub(crate) struct StateView<'a> {
     pub ledger: &'a Ledger,
     pub state: RwLockReadGuard<'a, State>,
     pub account_index: RwLockReadGuard<'a, AccountIndex>,
-    trees: RwLockReadGuard<'a, Trees>,
+    pub trees: RwLockReadGuard<'a, Trees>,
     pub history: RwLockReadGuard<'a, History>,
     version: Version,
     /// Whether the height lies below every undo log.

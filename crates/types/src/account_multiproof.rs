@@ -4,12 +4,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use zerocopy::IntoBytes;
 
+use crate::manifest::TableRoots;
 use crate::state::{
     AccountProof, LEAF_ACCOUNTS, LEAF_BYTES, NODE_ARITY, NODE_BYTES, compute_state_root, get_tree_depth,
     hash_nodes,
 };
-use crate::tables::{AccountState, Terms};
-use crate::terms_proof::TermsProof;
+use crate::tables::{AccountState, TableId, Terms};
+use crate::terms_proof::{LeafProof, TermsProof, TreeReader};
 use crate::{Account, Domain, Hash, Header, VerifyError};
 
 const ARITY: u64 = NODE_ARITY as u64;
@@ -50,38 +51,21 @@ pub(crate) struct Level {
 }
 
 impl AccountMultiproof {
-    /// Returns `None` without `proofs`. They must be valid proofs of one state. If that has a `tables_hash`, the
-    /// caller must set `terms`.
-    pub fn merge_proofs(mut proofs: Vec<AccountProof>) -> Option<Self> {
-        proofs.sort_unstable_by_key(|proof| proof.slot);
-        proofs.dedup_by_key(|proof| proof.slot);
-        let first = proofs.first()?;
-        // For each node of the current level that is on a path: its index, and a proof that passes it.
-        let mut nodes: Vec<_> = proofs.iter().map(|proof| (get_leaf_index(proof.slot), proof)).collect();
-        nodes.dedup_by_key(|(index, _)| *index);
-        let leaves = nodes.iter().map(|(_, proof)| proof.leaf).collect();
-        let mut siblings = Vec::new();
-        for level in 0..first.siblings.len() {
-            for group in nodes.chunk_by(|left, right| left.0 / ARITY == right.0 / ARITY) {
-                let (index, proof) = group[0];
-                let sibling_indexes = iter_child_indexes(index / ARITY).filter(|child| *child != index);
-                let is_on_path = |child: &u64| group.iter().any(|(index, _)| index == child);
-                let needed =
-                    sibling_indexes.zip(proof.siblings[level]).filter(|(child, _)| !is_on_path(child));
-                siblings.extend(needed.map(|(_, hash)| hash));
-            }
-            nodes.iter_mut().for_each(|(index, _)| *index /= ARITY);
-            nodes.dedup_by_key(|(index, _)| *index);
-        }
-        let slots = proofs.iter().map(|proof| proof.slot).collect();
-        Some(Self {
-            slots,
-            leaves,
-            siblings,
-            account_count: first.account_count,
-            signers_hash: first.signers_hash,
-            terms: None,
-        })
+    /// Proves the accounts at the strictly ascending `slots`, and their terms.
+    pub fn create(
+        slots: Vec<u64>,
+        account_count: u64,
+        signers_hash: Hash,
+        roots: TableRoots,
+        trees: &impl TreeReader,
+    ) -> Self {
+        let cell_indexes = Vec::from_iter(slots.iter().copied().map(Some));
+        let LeafProof { leaves, siblings } =
+            LeafProof::create(TableId::Accounts, account_count, &cell_indexes, trees);
+        let leaves = leaves.into_iter().map(|leaf| zerocopy::transmute!(leaf)).collect();
+        let terms =
+            (roots.compute_hash() != Hash::ZERO).then(|| TermsProof::create(&slots, roots, trees).into());
+        Self { slots, leaves, siblings, account_count, signers_hash, terms }
     }
 
     /// Checks the accounts against `header`, but not the header's finality.

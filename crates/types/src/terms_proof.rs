@@ -37,7 +37,7 @@ impl TermsProof {
     /// Proves the terms of the accounts at `slots`.
     pub fn create(slots: &[u64], roots: TableRoots, trees: &impl TreeReader) -> Self {
         let prove_cells = |table: TableId, cell_indexes: &[Option<u64>]| {
-            LeafProof::create(table, &roots.get_table(table), cell_indexes, trees)
+            LeafProof::create(table, roots.get_table(table).cell_count, cell_indexes, trees)
         };
         let link_indexes = list_link_cells(slots, &roots);
         let links = prove_cells(TableId::Links, &link_indexes);
@@ -79,9 +79,9 @@ fn list_leaf_indexes(cell_indexes: &[Option<u64>]) -> Vec<u64> {
 }
 
 impl LeafProof {
-    fn create(
+    pub(crate) fn create(
         table: TableId,
-        root: &TableRoot,
+        cell_count: u64,
         cell_indexes: &[Option<u64>],
         trees: &impl TreeReader,
     ) -> Self {
@@ -89,7 +89,7 @@ impl LeafProof {
             list_leaf_indexes(cell_indexes).into_iter().map(|index| index as usize).collect();
         let leaves = indexes.iter().map(|index| trees.read_leaf(table, *index)).collect();
         let mut siblings = Vec::new();
-        for level in 0..get_tree_depth(root.cell_count) {
+        for level in 0..get_tree_depth(cell_count) {
             for group in indexes.chunk_by(|left, right| left / NODE_ARITY == right / NODE_ARITY) {
                 let parent_index = group[0] / NODE_ARITY;
                 let children =

@@ -17,14 +17,15 @@ fn prove_accounts(ledger: &Ledger, ids: impl IntoIterator<Item = u64>) -> Vec<Ac
 }
 
 #[test]
-fn multiproof_yields_exactly_the_proofs_that_were_merged() {
+fn multiproof_yields_exactly_the_separate_proofs() {
     let mut random = SmallRng::seed_from_u64(1);
     for account_count in [2, 9, 100, CHUNK_ACCOUNTS as u64, 4 * CHUNK_ACCOUNTS as u64 + 1] {
         let ledger = create_ledger(account_count);
         for id_count in 0..40 {
             let ids = (0..id_count).map(|_| random.random_range(1..=account_count)).chain([account_count]);
-            let mut proofs = prove_accounts(&ledger, ids);
-            let multiproof = AccountMultiproof::merge_proofs(proofs.clone()).unwrap();
+            let ids = Vec::from_iter(ids);
+            let mut proofs = prove_accounts(&ledger, ids.clone());
+            let multiproof = ledger.prove_accounts(&ids, 0).unwrap().unwrap();
             let proven = multiproof.check_inclusion(&ledger.get_tip()).unwrap();
             proofs.sort_by_key(|proof| proof.slot);
             proofs.dedup();
@@ -32,14 +33,14 @@ fn multiproof_yields_exactly_the_proofs_that_were_merged() {
             assert_eq!(extracted.collect::<Vec<_>>(), proofs);
             assert_eq!(proven.extract_proof(account_count + 1), None);
         }
+        assert_eq!(ledger.prove_accounts(&[account_count + 1], 0).unwrap(), None);
     }
-    assert_eq!(AccountMultiproof::merge_proofs(Vec::new()), None);
 }
 
 #[test]
 fn altered_multiproof_is_refused() {
     let ledger = create_ledger(100);
-    let valid = AccountMultiproof::merge_proofs(prove_accounts(&ledger, [1, 2, 9, 100])).unwrap();
+    let valid = ledger.prove_accounts(&[1, 2, 9, 100], 0).unwrap().unwrap();
     // 5 leaves beside the 3 on paths, 2 of their parents' level, and 3 on each of the 4 levels above.
     assert_eq!((valid.leaves.len(), valid.siblings.len()), (3, 5 + 2 + 3 * 4));
     let alterations: [fn(&mut AccountMultiproof); 14] = [
