@@ -70,6 +70,7 @@ pub(super) async fn get_account(
         let min_height = resolve_min_height(&state, min_height, fresh).await?;
         service.run_query(min_height, Query::Account { id, with_proof }).await?
     };
+    super::background::wait_for_reply_turn().await;
     let Answer::Account { account, proof, terms_proof } = reply.answer else {
         return Err(make_mismatch_error().into());
     };

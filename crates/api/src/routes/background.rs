@@ -10,6 +10,7 @@ use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use crate::access::authenticate_header;
 use crate::reply_budget::ReadReply;
@@ -35,9 +36,9 @@ static LARGE_READS: LazyLock<Arc<FairSemaphore>> =
 /// A large lookup can wait for a quorum or a silent node, which must not delay pages.
 static LARGE_LOOKUPS: LazyLock<Arc<FairSemaphore>> =
     LazyLock::new(|| FairSemaphore::with_reserve(8, 2, MAX_SLOT_WAIT));
-/// A small one mostly waits for a node.
+/// A small one mostly waits for a node, in a batch with others.
 static SMALL_READS: LazyLock<Arc<FairSemaphore>> =
-    LazyLock::new(|| FairSemaphore::with_reserve(256, 32, MAX_SLOT_WAIT));
+    LazyLock::new(|| FairSemaphore::with_reserve(1024, 128, MAX_SLOT_WAIT));
 /// A request for a renewal holds a decoded receipt while it waits for one of `RENEWALS`.
 static RENEWAL_REQUESTS: LazyLock<Arc<FairSemaphore>> =
     LazyLock::new(|| FairSemaphore::new(32, MAX_SLOT_WAIT));
@@ -45,6 +46,9 @@ static RENEWAL_REQUESTS: LazyLock<Arc<FairSemaphore>> =
 static RENEWALS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(8, MAX_SLOT_WAIT));
 /// A statement costs every verifier a signature, and the gateway a check of each.
 static STATEMENTS: LazyLock<Arc<FairSemaphore>> = LazyLock::new(|| FairSemaphore::new(4, MAX_SLOT_WAIT));
+
+/// Each finished read holds one while the runtime runs its other tasks.
+static REPLY_TURNS: Semaphore = Semaphore::const_new(64);
 
 /// A token's reads of one class do not wait behind those of another.
 #[derive(Clone, Copy)]
@@ -91,6 +95,13 @@ pub(super) async fn render_large_reply<T: Serialize>(
     Ok(run_blocking(get_read_runtime(), slot, || Json(build_reply()).into_response()).await?)
 }
 
+/// Delays a finished read until the tasks that are ready have run. Thousands of reads can finish at once, and their callers
+/// then send as many requests. Without this, each step of a payment would wait behind all of them.
+pub(super) async fn wait_for_reply_turn() {
+    let _turn = REPLY_TURNS.acquire().await;
+    tokio::task::yield_now().await;
+}
+
 /// Like [`serve_in_background`], for cheap routes, which stay on the thread that received them.
 pub async fn serve_within_share(
     State(state): State<ApiState>,
@@ -112,6 +123,7 @@ pub async fn serve_in_background(
     let party = authenticate_header(request.headers().get(header::AUTHORIZATION), &state)?.origin;
     let _permit = READS_IN_PROGRESS.try_acquire(party, 1).ok_or(QueryError::Overloaded)?;
     let mut response = run_in_background(party, next.run(request)).await?;
+    wait_for_reply_turn().await;
     response.extensions_mut().insert(ReadReply(party));
     Ok(response)
 }
