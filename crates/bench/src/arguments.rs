@@ -134,6 +134,10 @@ pub struct LoadOptions {
     /// The most concurrent HTTP requests for reads. Beyond it sending waits, and the wait counts as latency.
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=16_384), help_heading = "Sending")]
     pub gateway_read_connections: u32,
+    /// The most concurrent balance reads, and as many lookups. Beyond it sending waits, and the wait counts as latency.
+    #[arg(long, default_value_t = 16_384, value_parser = value_parser!(u32).range(1..=1 << 24))]
+    #[arg(conflicts_with = "gateway", help_heading = "Sending")]
+    pub max_reads_in_flight: u32,
     /// The most unresolved transfers. Beyond it sending waits, and the wait counts as latency.
     #[arg(long, default_value_t = 2_000_000, value_parser = value_parser!(u32).range(1..=1 << 30))]
     #[arg(help_heading = "Sending")]

@@ -22,7 +22,6 @@ use direct::DirectTarget;
 use gateway::GatewayTarget;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_DIRECT_READS: usize = 16_384;
 
 #[derive(Clone)]
 enum Route {
@@ -89,7 +88,7 @@ impl Target {
         } else {
             (
                 Route::Direct(DirectTarget::connect(directory, options, key_indexes).await?.into()),
-                MAX_DIRECT_READS,
+                options.max_reads_in_flight as usize,
             )
         };
         Ok(Self {

@@ -1,6 +1,7 @@
 //! Verified reads, over any transport.
 
 mod accounts;
+mod batching;
 mod block_stream;
 mod chain;
 mod entries;
@@ -27,10 +28,14 @@ use std::time::Duration;
 
 use attestlog_types::epoch::{Checkpoint, EpochChain};
 use attestlog_types::wire::{MAX_WAIT_MS, Query, QueryReply};
-use attestlog_types::{Committee, Currency, CurrencySource, Genesis, Header, NodeIndex, VerifyError};
+use attestlog_types::{
+    Committee, Currency, CurrencySource, Genesis, Header, NodeIndex, TransferId, VerifyError,
+};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 pub use accounts::AccountRead;
+use batching::ReadQueue;
 pub(crate) use block_stream::StreamPosition;
 pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
 pub use facts::HoldRead;
@@ -70,6 +75,8 @@ pub struct Reader<T = NodeTransport> {
     /// Whether the first read fails without a round. Only the caller's `min_height` clears it.
     needs_first_round: bool,
     stops_at_log_change: bool,
+    /// Whether a payment waits for its lookups, which therefore ask every node as often as they need.
+    is_for_submitter: bool,
     /// Shared only by readers whose other fields are equal, since any of them may send a batch.
     queues: Arc<Queues>,
 }
@@ -79,13 +86,16 @@ struct Shared<T> {
     transport: T,
     clock: ClusterClock,
     currencies: Arc<CurrencyCache>,
+    denial_slots: Semaphore,
     /// When every peer was last asked for its height because an answer looked stale.
     last_refresh: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
 struct Queues {
-    accounts: Mutex<accounts::AccountQueue>,
+    accounts: ReadQueue<u64, AccountRead>,
+    /// By `IdAge`.
+    lookups: [ReadQueue<TransferId, lookup::Finding>; 2],
     entries: Mutex<Vec<entries::EntryRead>>,
 }
 
@@ -106,6 +116,7 @@ impl<T: Transport> Reader<T> {
             transport,
             clock: ClusterClock::new(),
             currencies,
+            denial_slots: Semaphore::new(accounts::MAX_CONCURRENT_DENIALS),
             last_refresh: Default::default(),
         };
         Self {
@@ -115,6 +126,7 @@ impl<T: Transport> Reader<T> {
             timeout: DEFAULT_TIMEOUT,
             needs_first_round: true,
             stops_at_log_change: true,
+            is_for_submitter: false,
             queues: Arc::default(),
         }
     }

@@ -4,6 +4,7 @@
 
 mod certificates;
 mod fork_safe_lock;
+mod known_blocks;
 mod lookup;
 mod replies;
 mod stored;
@@ -23,8 +24,9 @@ use tokio::time::Instant;
 use crate::{LogChange, NodeError};
 use certificates::CertificateCache;
 use fork_safe_lock::ForkSafeLock;
+pub(crate) use known_blocks::{KnownBlockCache, KnownBlocks};
 pub use lookup::iter_outcomes;
-pub(crate) use lookup::{Evidence, IdClaim, ProvenOutcome, Survey};
+pub(crate) use lookup::{Evidence, IdClaim, ProvenOutcome, ReplySource, Survey};
 pub(crate) use replies::*;
 pub use stored::decode_proof;
 

@@ -158,6 +158,9 @@ impl VerifiedReads {
             Query::BoundaryLink { height } => {
                 Answer::Finality(Box::new(reader.read_boundary_link(height).await?))
             }
+            Query::CompactLookup { .. } => {
+                return Err(QueryError::Invalid("only nodes answer a compact lookup".into()));
+            }
             Query::Delays => return Err(QueryError::Invalid("only sequencers measure delays".into())),
             Query::Traces { .. } => return Err(QueryError::Invalid("only nodes keep traces".into())),
             Query::Renewal { height } => Answer::Renewal(Box::new(renew_header(reader, height).await?)),

@@ -290,7 +290,11 @@ async fn start_client_servers(
     let tokens = Arc::new(directory.open_token_store()?);
     let client_tokens = tokens.clone();
     let authorize = move |token: &str| tokens.authorize(token);
-    let service = Arc::new(NodeService::new(shared.clone(), start_history(shared)?));
+    let service = Arc::new(NodeService::new(
+        shared.clone(),
+        start_history(shared)?,
+        get_worker_thread_count(config.worker_threads),
+    ));
 
     let listener = ClientListener::bind(
         &addresses.client.to_string(),

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use attestlog_storage::StorageError;
-use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, QueryError};
+use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, QueryError};
 use attestlog_types::{
-    AbsenceStatement, BlockReceipt, Header, MAX_ENVELOPE_OPERATIONS, Membership, ResultCode, TransferId,
+    AbsenceStatement, BlockReceipt, FinalityProof, Header, HeightSet, MAX_ENVELOPE_OPERATIONS, Membership,
+    ResultCode, TransferId,
 };
 
 use crate::Replica;
@@ -16,7 +17,11 @@ const NEARBY_ID_MS: u64 = 20;
 
 impl Replica {
     /// Returns the answer and the head at which it holds.
-    pub(crate) fn look_up_ids(&self, ids: &[TransferId]) -> Result<(Header, LookupAnswer), QueryError> {
+    pub(crate) fn look_up_ids(
+        &self,
+        ids: &[TransferId],
+        known_heights: &HeightSet,
+    ) -> Result<(Header, Answer), QueryError> {
         if ids.len() > MAX_LOOKUP_IDS {
             return Err(QueryError::Invalid(format!(
                 "{} ids exceed the limit of {MAX_LOOKUP_IDS}",
@@ -59,12 +64,12 @@ impl Replica {
         found.retain(|(position, _)| *position < head.get_end_position());
         found.sort_unstable();
         found.dedup();
-        self.add_receipts(&found, &mut answer);
+        self.add_receipts(&found, known_heights, &mut answer);
         let Membership { committee, key, .. } = &*self.get_membership();
         let verifier_statement = committee.is_verifier(self.node) && !absent_ids.is_empty();
         answer.absence =
             verifier_statement.then(|| AbsenceStatement::sign(committee, self.node, key, absent_ids));
-        Ok((head, answer))
+        Ok((head, Answer::Lookup(answer)))
     }
 
     /// Answers `Query::Entries`.
@@ -117,9 +122,14 @@ impl Replica {
     }
 
     /// Adds one receipt for each block. `found` is sorted by position.
-    fn add_receipts(&self, mut found: &[(u64, TransferId)], answer: &mut LookupAnswer) {
+    fn add_receipts(
+        &self,
+        mut found: &[(u64, TransferId)],
+        known_heights: &HeightSet,
+        answer: &mut LookupAnswer,
+    ) {
         while let Some(&(_, id)) = found.first() {
-            let answered_count = match self.read_receipt(found) {
+            let answered_count = match self.read_receipt(found, known_heights) {
                 Ok(Some(receipt)) => {
                     let end_position = receipt.finality.header.get_end_position();
                     answer.receipts.push(receipt);
@@ -135,9 +145,16 @@ impl Replica {
     }
 
     /// Returns the receipt of the first position of `found` and of the others in its block.
-    fn read_receipt(&self, found: &[(u64, TransferId)]) -> Result<Option<BlockReceipt>, StorageError> {
+    fn read_receipt(
+        &self,
+        found: &[(u64, TransferId)],
+        known_heights: &HeightSet,
+    ) -> Result<Option<BlockReceipt>, StorageError> {
         let Some(height) = self.chain.find_height_by_position(found[0].0)? else { return Ok(None) };
-        let finality = self.chain.read_finality_proof(height)?;
+        let finality = match known_heights.contains(height) {
+            true => FinalityProof::new_omitted(self.chain.read_header(height)?),
+            false => self.chain.read_finality_proof(height)?,
+        };
         let header = &finality.header;
         let positions = found.iter().map(|(position, _)| *position);
         let indexes = positions

@@ -11,7 +11,7 @@ use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::holdings::has_overlap;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
-use attestlog_types::{Certificate, FinalityProof, Hash, Header, NodeIndex, Phase, Vote};
+use attestlog_types::{Certificate, FinalityProof, Hash, Header, HeightSet, NodeIndex, Phase, Vote};
 
 use crate::Replica;
 
@@ -52,9 +52,8 @@ impl Replica {
             Query::HeaderConfirmations { height } => (self.chain.get_head(), self.confirm_header(*height)?),
             Query::EpochConfirmations { nonce } => (self.chain.get_head(), self.confirm_epoch(nonce)),
             Query::AccountDenials(request) => self.deny_account(request)?,
-            Query::Lookup { ids } => {
-                self.look_up_ids(ids).map(|(head, answer)| (head, Answer::Lookup(answer)))?
-            }
+            Query::Lookup { ids } => self.look_up_ids(ids, &HeightSet::default())?,
+            Query::CompactLookup { ids, known_heights } => self.look_up_ids(ids, known_heights)?,
             Query::Fact { subject, height, with_signature } => {
                 self.state_fact(*subject, *height, *with_signature)?
             }

@@ -168,7 +168,12 @@ pub struct FinalityProof {
 
 impl FinalityProof {
     pub fn new_genesis(genesis: &Genesis) -> Self {
-        Self { header: *genesis.get_header(), descendants: Vec::new(), certificate: None }
+        Self::new_omitted(*genesis.get_header())
+    }
+
+    /// Stands in a reply for the proof of a `header` that the caller has verified. It proves nothing.
+    pub fn new_omitted(header: Header) -> Self {
+        Self { header, descendants: Vec::new(), certificate: None }
     }
 
     pub fn get_certified_header(&self) -> &Header {

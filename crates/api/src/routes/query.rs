@@ -74,7 +74,9 @@ async fn wait_for_blocks(state: &ApiState, min_height: u64, query: &mut Query) -
 /// Returns the class of a query that reads the log or a whole state.
 fn classify_query(query: &Query) -> Option<ReadClass> {
     match query {
-        Query::Lookup { ids } => Some(ReadClass::Lookup { id_count: ids.len() }),
+        Query::Lookup { ids } | Query::CompactLookup { ids, .. } => {
+            Some(ReadClass::Lookup { id_count: ids.len() })
+        }
         Query::Entries { count, .. } => Some(ReadClass::Lookup { id_count: *count as usize }),
         Query::Blocks { wait_ms: 1.., .. } => Some(ReadClass::Feed),
         Query::Blocks { .. } | Query::AccountHistory { .. } | Query::StateChunk { .. } => {

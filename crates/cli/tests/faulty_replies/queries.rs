@@ -96,6 +96,7 @@ pub fn classify_kind(kind: &Query, scenario: &Scenario) -> Handling {
         | Query::Delays
         | Query::Traces { .. }
         | Query::RenewalSignature { .. }
+        | Query::CompactLookup { .. }
         | Query::HeaderPath { .. } => return Handling::Refused,
     })
 }
@@ -110,7 +111,7 @@ pub fn change_subject(query: &Query) -> Query {
         Query::Fact { subject, .. } => *subject = Subject::Account(3),
         Query::Accounts { ids, .. } => *ids = vec![3],
         Query::AccountDenials(request) => request.account = MISSING_ACCOUNT + 1,
-        Query::Lookup { ids } => ids.clear(),
+        Query::Lookup { ids } | Query::CompactLookup { ids, .. } => ids.clear(),
         Query::Finality(selector) => *selector = BlockSelector::Height(RECENT_HEIGHT - 1),
         Query::Signer { public_key } => *public_key = PublicKey([1; 32]),
         Query::StateManifest { height } => *height = Some(RECENT_HEIGHT),

@@ -17,7 +17,7 @@ use super::{Client, ClientError, HttpReader, OutcomeReport};
 use crate::outcome::LookupLimits;
 use crate::peer::{Peer, anchor_proofs, verify_statements};
 use crate::reader::Candidates;
-use crate::verifier::{Evidence, make_mismatch_error};
+use crate::verifier::{Evidence, ReplySource, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// It leaves time for a second server.
@@ -51,10 +51,13 @@ impl LookupItem {
     }
 }
 
-/// No call waits for another's height, unless that is final.
-#[derive(Clone, Copy)]
-pub(super) struct LookupRequest {
-    needs_floor_height: bool,
+/// The height that a lookup needs. No call waits for another's, unless that is final.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LookupRequest {
+    AnyHeight,
+    FloorHeight,
+    /// Above the floor height, so it may not be final yet.
+    Height(u64),
 }
 
 impl SharedRequest for LookupRequest {
@@ -63,11 +66,23 @@ impl SharedRequest for LookupRequest {
     const MAX_ITEMS: usize = MAX_LOOKUP_IDS;
 
     fn get_batcher(self, server: &Server) -> &Batcher<Self> {
-        &server.lookups[usize::from(self.needs_floor_height)]
+        &server.lookups[match self {
+            Self::AnyHeight => 0,
+            Self::FloorHeight => 1,
+            Self::Height(_) => 2,
+        }]
+    }
+
+    fn can_share(self, other: Self) -> bool {
+        self == other
     }
 
     async fn send_items(self, server: &Server, ids: Vec<TransferId>) -> Result<Evidence, ServerError> {
-        let min_height = if self.needs_floor_height { server.get_verifier().get_floor_height() } else { 0 };
+        let min_height = match self {
+            Self::AnyHeight => 0,
+            Self::FloorHeight => server.get_verifier().get_floor_height(),
+            Self::Height(height) => height,
+        };
         server.look_up_ids(min_height, ids).await
     }
 }
@@ -100,7 +115,7 @@ impl Server {
             verify_statements(self, || statement.verify(&self.get_verifier().get_committee())).await?;
         }
         relayed.detail = quote_text(&relayed.detail);
-        self.get_verifier().verify_evidence(relayed, id_count, true)
+        self.get_verifier().verify_evidence(relayed, id_count, ReplySource::HttpServer)
     }
 }
 
@@ -113,13 +128,13 @@ pub(super) async fn fetch_evidence(
     let (mut replies, mut max_count) = (Vec::new(), MAX_LOOKUP_IDS);
     while !ids.is_empty() {
         let (requested, remaining) = ids.split_at(max_count.min(ids.len()));
-        let result = match max_count == MAX_LOOKUP_IDS
-            && min_height <= server.get_verifier().get_floor_height()
-        {
-            true => {
-                send_shared(server, LookupRequest { needs_floor_height: min_height > 0 }, requested.into())
-                    .await
-            }
+        let request = match min_height {
+            0 => LookupRequest::AnyHeight,
+            _ if min_height <= server.get_verifier().get_floor_height() => LookupRequest::FloorHeight,
+            _ => LookupRequest::Height(min_height),
+        };
+        let result = match max_count == MAX_LOOKUP_IDS {
+            true => send_shared(server, request, requested.into()).await,
             false => server.look_up_ids(min_height, requested.into()).await.map(Arc::new),
         };
         if matches!(result, Err(ServerError::ReplyTooLarge)) && max_count > MIN_SPLIT_IDS {

@@ -46,7 +46,7 @@ pub(super) struct Server {
     /// One for each variant of the request.
     pub submissions: [Batcher<SubmitRequest>; 3],
     /// One for either value of the request's flag.
-    pub lookups: [Batcher<LookupRequest>; 2],
+    pub lookups: [Batcher<LookupRequest>; 3],
     query_slots: Semaphore,
     /// With its time.
     last_failure: Mutex<Option<(Instant, ServerError)>>,

@@ -82,7 +82,6 @@ impl Reader<HttpTransport> {
 
 impl Transport for HttpTransport {
     const IS_AUTHENTICATED: bool = false;
-    const FRESH_BATCH_SIZE: usize = attestlog_types::wire::MAX_ACCOUNT_IDS;
     type Round = Arc<SignedRound>;
 
     fn get_peer_name(&self, peer: NodeIndex) -> String {
@@ -106,7 +105,7 @@ impl Transport for HttpTransport {
         peers.len() == self.pool.servers.len()
     }
 
-    fn plan_read(&self, request: &ReadRequest) -> ReadPlan {
+    fn plan_read(&self, request: &ReadRequest, _: bool) -> ReadPlan {
         let is_candidate = |index: &usize| match request.candidates {
             Candidates::Servers { are_gateways } => self.pool.servers[*index].is_gateway == are_gateways,
             _ => true,

@@ -65,7 +65,8 @@ impl<T: Transport> Reader<T> {
             candidates: Candidates::All,
             timeout: self.timeout,
         };
-        let peers = self.get_transport().plan_read(&request).peers.into_iter().filter(|_| !self.is_pinned());
+        let peers =
+            self.get_transport().plan_read(&request, false).peers.into_iter().filter(|_| !self.is_pinned());
         let mut replies: FuturesUnordered<_> =
             peers.map(|peer| T::send_query(self, peer, &request)).collect();
         let deadline = Instant::now() + STRAGGLER_TIMEOUT;

@@ -14,7 +14,7 @@ use super::{Candidates, ReadPlan, ReadRequest, Reader, Transport};
 use crate::verifier::is_same_committee;
 use crate::{NodeError, ReadError};
 
-/// A balance read asks the sequencers only after this, or once every other node has failed.
+/// A budgeted read asks the sequencers only after this, or once every other node has failed, but not for their load.
 const SEQUENCER_DELAY: Duration = Duration::from_secs(1);
 
 /// What a caller makes of a reply that it could not fault.
@@ -36,6 +36,8 @@ struct Attempt<'a, T> {
     awaited: Vec<NodeIndex>,
     /// The least length of `awaited` while there are candidates.
     min_awaited_count: usize,
+    /// Whether a node has shed the query while the budget allowed no repeat. A later hedge ends that.
+    is_paused: bool,
     /// Nodes to ask again. Once some node has given a definite answer, only `overloaded_nodes` are.
     transient_failures: Vec<NodeIndex>,
     /// The nodes whose latest reply shed the query. They are running, and may hold what the others lack.
@@ -131,20 +133,26 @@ impl<T: Transport> Reader<T> {
         let (committee, transport, start_time) = (request.committee, self.get_transport(), Instant::now());
         let mut epochs = self.get_verifier().subscribe_to_epochs();
         let is_outdated = || !self.get_verifier().is_current(committee);
+        let is_budgeted = !self.is_pinned()
+            && match request.query {
+                Query::Accounts { .. } => true,
+                Query::Lookup { .. } => !self.is_for_submitter,
+                _ => false,
+            };
         let ReadPlan { peers, mut reserved_peers, mut hedges } = match self.pinned_node {
             Some(node) => ReadPlan {
                 peers: [node].into(),
                 reserved_peers: VecDeque::new(),
-                hedges: HedgeSchedule::for_node(request.query, None),
+                hedges: HedgeSchedule::for_node(request, None),
             },
-            None => transport.plan_read(request),
+            None => transport.plan_read(request, is_budgeted),
         };
         let mut attempt = Attempt::new(self, committee, peers, reserved_peers.len());
         let (deadline, mut replies) = (start_time + self.timeout, FuturesUnordered::new());
         while !is_outdated() {
             let has_failed =
                 replies.is_empty() && attempt.candidates.is_empty() && attempt.overloaded_nodes.is_empty();
-            if has_failed || start_time.elapsed() >= SEQUENCER_DELAY {
+            if has_failed || (start_time.elapsed() >= SEQUENCER_DELAY && !attempt.is_overloaded()) {
                 attempt.candidates.append(&mut reserved_peers);
             }
             while let Some(peer) = attempt.select_next_node() {
@@ -169,6 +177,10 @@ impl<T: Transport> Reader<T> {
                     if let Some(result) = attempt.handle_verdict(peer, verdict) {
                         return result.map(Some);
                     }
+                    attempt.is_paused = is_budgeted
+                        && attempt.overloaded_nodes.contains(&peer)
+                        && !attempt.candidates.is_empty()
+                        && transport.take_repeats(1) == 0;
                     // A page needs a blocking set, which the verifiers that have not answered no longer are.
                     if matches!(request.query, Query::AccountHistory { .. })
                         && !committee.is_blocking(committee.get_total_stake().saturating_sub(attempt.pruned_stake))
@@ -190,7 +202,7 @@ impl<T: Transport> Reader<T> {
                     if attempt.claim_stake.is_some() && !is_overdue {
                         // A blocking set takes longer than the nearest node.
                         peer_count = 0;
-                    } else if matches!(request.query, Query::Accounts { .. }) && !self.is_pinned() {
+                    } else if is_budgeted {
                         peer_count = transport.take_repeats(attempt.limit_hedge(peer_count));
                     }
                     attempt.start_hedge(peer_count);
@@ -233,6 +245,7 @@ impl<'a, T: Transport> Attempt<'a, T> {
             candidates,
             awaited: Vec::new(),
             min_awaited_count: 1,
+            is_paused: false,
             transient_failures: Vec::new(),
             overloaded_nodes: HashSet::new(),
             has_definite_answer: false,
@@ -250,6 +263,9 @@ impl<'a, T: Transport> Attempt<'a, T> {
     }
 
     fn select_next_node(&mut self) -> Option<NodeIndex> {
+        if self.is_paused {
+            return None;
+        }
         let awaited_stake: u64 = self.awaited.iter().map(|node| self.get_weight(node)).sum();
         let needs_stake = self
             .claim_stake
@@ -272,7 +288,7 @@ impl<'a, T: Transport> Attempt<'a, T> {
             return;
         }
         self.awaited.clear();
-        self.min_awaited_count = node_count;
+        (self.min_awaited_count, self.is_paused) = (node_count, false);
         if self.candidates.is_empty() && self.can_retry() {
             let failed_nodes = std::mem::take(&mut self.transient_failures);
             self.candidates = failed_nodes.into_iter().filter(|node| self.is_retried(node)).collect();
@@ -355,11 +371,15 @@ impl<'a, T: Transport> Attempt<'a, T> {
         }
     }
 
-    fn into_error(self) -> ReadError {
-        // Less stake may be faulty, and must not fail a read that has partial answers.
+    /// Returns whether a blocking set has shed the query. Less stake may be faulty, and must not fail a read that has
+    /// partial answers.
+    fn is_overloaded(&self) -> bool {
         let overloaded_stake = self.overloaded_nodes.iter().map(|node| self.get_weight(node)).sum();
-        let is_overloaded = self.reader.get_transport().is_confirmed(self.committee, overloaded_stake);
-        if let Some(node) = self.overloaded_nodes.iter().min().filter(|_| is_overloaded) {
+        self.reader.get_transport().is_confirmed(self.committee, overloaded_stake)
+    }
+
+    fn into_error(self) -> ReadError {
+        if let Some(node) = self.overloaded_nodes.iter().min().filter(|_| self.is_overloaded()) {
             return self.reader.make_node_error(*node, QueryError::Overloaded.into());
         }
         if let Some(message) = self.pruned_message {

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::lookup::MAX_SMALL_LOOKUP_IDS;
+use super::{Candidates, ReadRequest};
 
 /// How long a node may take before it is demoted and another is asked too. Each further hedge waits twice as long.
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
@@ -21,7 +22,7 @@ const SINGLE_HEDGE_COUNT: u32 = 2;
 /// Covers the check of the query's certificate and the proof, which a freshness round's delays do not include.
 const PROOF_DURATION: Duration = Duration::from_millis(1);
 
-/// A process may repeat one balance query in this many, and `FREE_REPEATS_PER_SECOND` more.
+/// A process may repeat one query in this many, and `FREE_REPEATS_PER_SECOND` more.
 const QUERIES_PER_REPEAT: u64 = 8;
 const FREE_REPEATS_PER_SECOND: u64 = 20;
 const REPEAT_BURST_US: u64 = 2_000_000;
@@ -42,13 +43,14 @@ fn is_bulk(query: &Query) -> bool {
 
 impl HedgeSchedule {
     /// `expected_delay` is the measured delay of the first node, if the caller chose it by that.
-    pub fn for_node(query: &Query, expected_delay: Option<Duration>) -> Self {
+    pub fn for_node(request: &ReadRequest, expected_delay: Option<Duration>) -> Self {
+        let (query, is_cached) = (request.query, matches!(request.candidates, Candidates::Partition(_)));
         let delay = match (query, expected_delay) {
             (_, Some(delay)) => delay.min(HEDGE_DELAY) * 5 / 4 + PROOF_DURATION,
             (Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. }, _) => {
                 BULK_HEDGE_DELAY
             }
-            (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS => BULK_HEDGE_DELAY,
+            (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS && !is_cached => BULK_HEDGE_DELAY,
             _ => HEDGE_DELAY,
         };
         Self::new(query, delay, HEDGE_DELAY)
@@ -80,7 +82,7 @@ impl HedgeSchedule {
     }
 }
 
-/// Limits the hedges of balance queries, so that late replies of overloaded nodes do not multiply their load.
+/// Limits the repeats of balance queries and lookups, so that late replies and refusals of overloaded nodes do not multiply their load.
 pub(super) struct RepeatBudget {
     start_time: Instant,
     budget: Mutex<Budget>,

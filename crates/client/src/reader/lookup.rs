@@ -1,24 +1,29 @@
 //! Reads of log entries by id.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use attestlog_types::holdings::LogStart;
-use attestlog_types::wire::{Answer, MAX_LOOKUP_IDS, Query, QueryReply};
+use attestlog_types::wire::{LookupAnswer, MAX_LOOKUP_IDS, Query};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, NodeIndex, TransferId};
+use futures_util::future::try_join_all;
 use futures_util::stream::{self, SelectAll, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 
-use super::{Candidates, ReadRequest, Reader, Transport, Verdict, check_match, make_mismatch_error};
+use super::batching::{Batch, BatchedRead, ReadQueue};
+use super::{Candidates, NodeTransport, ReadRequest, Reader, Transport, Verdict, check_match};
 use crate::outcome::LookupLimits;
-use crate::verifier::{IdClaim, Survey, is_same_committee, iter_outcomes};
-use crate::{LookupResult, ReadError, UnknownReason};
+use crate::verifier::{IdClaim, KnownBlocks, ReplySource, Survey, is_same_committee, iter_outcomes};
+use crate::{LookupResult, ReadError, Receipt, UnknownReason};
 
 /// Up to this many ids go to any node, in one query.
 pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
 /// In a larger lookup, the ids of one such period go to the same node. They lie in the same few blocks, so
 /// each block is decoded and cached by a few nodes instead of all. See `journal/retry-floods.md`.
 const PARTITION_PERIOD_MS: u64 = 256;
+/// A batch of recent ids goes to this many nodes at most, which together cache a minute at 250,000 transfers/s. It is
+/// prime, so that each partition has nodes of every site if their numbers alternate.
+const MAX_RECENT_PARTITIONS: usize = 5;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Twice a node's slots for old ids. It would shed a longer queue.
 const MAX_QUERIES_PER_NODE: usize = 4;
@@ -41,21 +46,55 @@ fn split_members(mut members: &[Member]) -> impl Iterator<Item = &[Member]> {
     })
 }
 
-/// What a lookup has established so far.
-struct Findings {
-    results: Vec<LookupResult>,
-    /// The nodes that may hold an `Unconfirmed` id.
-    awaited_nodes: BTreeSet<NodeIndex>,
+/// Returns the number of groups into which the verifiers and observers divide the recent ids.
+pub(super) fn count_partitions(committee: &Committee) -> usize {
+    MAX_RECENT_PARTITIONS.min(committee.get_verifiers().len() + committee.get_observers().len())
 }
 
-impl Findings {
-    fn new(id_count: usize) -> Self {
-        Self { results: vec![LookupResult::Unconfirmed; id_count], awaited_nodes: BTreeSet::new() }
+/// What a lookup has established about one id.
+#[derive(Clone)]
+pub(super) struct Finding {
+    result: LookupResult,
+    /// The nodes that may hold the id, if it is `Unconfirmed`.
+    awaited_nodes: Vec<NodeIndex>,
+}
+
+impl From<LookupResult> for Finding {
+    fn from(result: LookupResult) -> Self {
+        Self { result, awaited_nodes: Vec::new() }
+    }
+}
+
+/// Small lookups share queries with others of the same age. An old id may wait for a disk or a silent node.
+#[derive(Clone, Copy, PartialEq)]
+enum IdAge {
+    /// Its window is open at the verified head.
+    Recent,
+    Old,
+}
+
+impl BatchedRead<NodeTransport> for IdAge {
+    type Key = TransferId;
+    type Value = Finding;
+
+    fn get_queue(self, reader: &Reader) -> &ReadQueue<TransferId, Finding> {
+        &reader.queues.lookups[self as usize]
+    }
+
+    async fn answer_batch(
+        self,
+        reader: &Reader,
+        batch: &mut Batch<TransferId, Finding>,
+    ) -> Result<(), ReadError> {
+        let ids = batch.list_open_keys();
+        let report_finding = |index, finding| batch.answer_key(ids[index], Ok(finding));
+        reader.survey_ids(&ids, self == Self::Recent, LookupLimits::default(), report_finding).await
     }
 }
 
 impl Reader {
     /// Returns what the log says about each of `ids`, in order. Fails if the nodes are too slow or too busy for any of them.
+    /// Concurrent lookups of up to 16 ids share queries.
     pub async fn lookup_ids(&self, ids: &[TransferId]) -> Result<Vec<LookupResult>, ReadError> {
         Ok(self.lookup_ids_with_detail(ids).await?.0)
     }
@@ -65,42 +104,81 @@ impl Reader {
         &self,
         ids: &[TransferId],
     ) -> Result<(Vec<LookupResult>, Option<String>), ReadError> {
-        let mut findings = Findings::new(ids.len());
-        self.survey_ids(ids, LookupLimits::default(), &mut findings).await?;
-        let names = Vec::from_iter(findings.awaited_nodes.into_iter().map(|node| self.get_node_name(node)));
+        let (findings, result) = if (1..=MAX_SMALL_LOOKUP_IDS).contains(&ids.len()) {
+            self.look_up_in_batches(ids).await
+        } else {
+            // Boxed, since it would make the future of every small lookup several times as large.
+            Box::pin(self.look_up_separately(ids, LookupLimits::default())).await
+        };
+        self.check_log_unchanged()?;
+        result?;
+        let awaited_nodes = BTreeSet::from_iter(findings.iter().flat_map(|it| &it.awaited_nodes).copied());
+        let names = Vec::from_iter(awaited_nodes.into_iter().map(|node| self.get_node_name(node)));
         let describe_nodes =
             || format!("these nodes may hold the outcome, and gave no answer about it: {}", names.join(", "));
-        Ok((findings.results, (!names.is_empty()).then(describe_nodes)))
+        Ok((findings.into_iter().map(|it| it.result).collect(), (!names.is_empty()).then(describe_nodes)))
     }
 
-    /// For a caller that asks again. After a failed query the open ids are `Unconfirmed`. Fails only if all are.
+    /// For a submitter, which asks again. After a failed query the open ids are `Unconfirmed`. Fails only if all are.
     pub(crate) async fn lookup_ids_within(
         &self,
         ids: &[TransferId],
         limits: LookupLimits,
     ) -> Result<Vec<LookupResult>, ReadError> {
-        let mut findings = Findings::new(ids.len());
-        let result = self.survey_ids(ids, limits, &mut findings).await;
+        let reader = Self { is_for_submitter: true, ..self.with_timeout(self.timeout) };
+        let (findings, result) = reader.look_up_separately(ids, limits).await;
         self.check_log_unchanged()?;
-        if findings.results.iter().all(|it| matches!(it, LookupResult::Unconfirmed)) {
+        if findings.iter().all(|it| matches!(it.result, LookupResult::Unconfirmed)) {
             result?;
         }
-        Ok(findings.results)
+        Ok(findings.into_iter().map(|it| it.result).collect())
     }
 
-    /// Fails if any query does. `findings` then has the results of the others.
-    async fn survey_ids(
+    async fn look_up_in_batches(&self, ids: &[TransferId]) -> (Vec<Finding>, Result<(), ReadError>) {
+        let head_time_us = self.get_verifier().get_head().map(|head| head.header.timestamp_us);
+        let start_read = |id: &TransferId| {
+            let is_old = Some(*self.get_genesis().get_id_window_us(id).end()) < head_time_us;
+            self.start_batched_read(if is_old { IdAge::Old } else { IdAge::Recent }, *id)
+        };
+        match try_join_all(ids.iter().map(start_read)).await {
+            Ok(findings) => (findings, Ok(())),
+            Err(error) => (Vec::new(), Err(error)),
+        }
+    }
+
+    /// Also returns the error of any query. Its ids are `Unconfirmed`.
+    async fn look_up_separately(
         &self,
         ids: &[TransferId],
         limits: LookupLimits,
-        Findings { results, awaited_nodes }: &mut Findings,
+    ) -> (Vec<Finding>, Result<(), ReadError>) {
+        let mut findings = vec![Finding::from(LookupResult::Unconfirmed); ids.len()];
+        let mut result = self.limit_timeout(limits).ensure_fresh().await;
+        if result.is_ok() {
+            result = self.survey_ids(ids, false, limits, |index, finding| findings[index] = finding).await;
+        }
+        (findings, result)
+    }
+
+    /// Reports each finding with its index in `ids` as soon as it is known. Fails if any query does. It runs no round.
+    async fn survey_ids(
+        &self,
+        ids: &[TransferId],
+        is_recent_batch: bool,
+        limits: LookupLimits,
+        mut report_finding: impl FnMut(usize, Finding),
     ) -> Result<(), ReadError> {
-        self.limit_timeout(limits).ensure_fresh().await?;
         let mut members: Vec<Member> = ids.iter().copied().zip(0..).collect();
         members.sort_unstable();
         if ids.len() > MAX_SMALL_LOOKUP_IDS && self.pinned_node.is_none() {
-            self.find_receipts(&members, results, limits).await?;
-            members.retain(|(_, index)| !matches!(results[*index], LookupResult::Found(_)));
+            let (partitions, mut is_found) =
+                (self.partition_members(&members, is_recent_batch), vec![false; ids.len()]);
+            let report_receipt = |index, receipt| {
+                is_found[index] = true;
+                report_finding(index, LookupResult::Found(receipt).into());
+            };
+            self.find_receipts(&partitions, limits, report_receipt).await?;
+            members.retain(|(_, index)| !is_found[*index]);
         }
         let reads = Vec::from_iter(split_members(&members).map(|members| async move {
             let mut ids = Vec::from_iter(members.iter().map(|(id, _)| *id));
@@ -112,13 +190,13 @@ impl Reader {
         while let Some((members, reply)) = replies.next().await {
             let Ok(tally) = reply.map_err(|error| result = Err(error)) else { continue };
             for (id, index) in members {
-                results[*index] = self.evaluate_evidence(id, &tally);
-                if matches!(results[*index], LookupResult::Unconfirmed) {
-                    awaited_nodes.extend(self.list_awaited_nodes(id, &tally));
+                let mut finding = Finding::from(self.evaluate_evidence(id, &tally));
+                if matches!(finding.result, LookupResult::Unconfirmed) {
+                    finding.awaited_nodes = self.list_awaited_nodes(id, &tally);
                 }
+                report_finding(*index, finding);
             }
         }
-        self.check_log_unchanged()?;
         result
     }
 
@@ -143,20 +221,20 @@ impl Reader {
             .collect())
     }
 
-    /// Asks one node about each of the sorted `members`, and sets the `results` of those that it has receipts for.
-    /// Ends at the first failed query, because further ones would add to an overload.
+    /// Asks one node about each member of `partitions`, and reports its receipts. Ends at the first failed query, because
+    /// further ones would add to an overload.
     async fn find_receipts(
         &self,
-        members: &[Member],
-        results: &mut [LookupResult],
+        partitions: &[(Candidates, Vec<Member>)],
         limits: LookupLimits,
+        mut report_receipt: impl FnMut(usize, Receipt),
     ) -> Result<(), ReadError> {
-        let (partitions, mut replies) = (self.partition_members(members), SelectAll::new());
-        for (node, members) in &partitions {
+        let mut replies = SelectAll::new();
+        for (candidates, members) in partitions {
             let mut queries = Vec::new();
             for members in split_members(members) {
                 queries.push(async move {
-                    self.limit_timeout(limits).query_receipts(*node, members).await.map(|it| (members, it))
+                    self.query_receipts(*candidates, members, limits).await.map(|it| (members, it))
                 });
             }
             replies.push(stream::iter(queries).buffer_unordered(MAX_QUERIES_PER_NODE));
@@ -165,41 +243,52 @@ impl Reader {
             for (id, receipt) in iter_outcomes(receipts) {
                 let matches = &members[members.partition_point(|(member_id, _)| *member_id < id)..];
                 for (_, index) in matches.iter().take_while(|(member_id, _)| *member_id == id) {
-                    results[*index] = LookupResult::Found(receipt.clone());
+                    report_receipt(*index, receipt.clone());
                 }
             }
         }
         Ok(())
     }
 
-    /// Returns `members` by the verifier or observer to ask first.
-    fn partition_members(&self, members: &[Member]) -> BTreeMap<NodeIndex, Vec<Member>> {
+    /// Splits the sorted `members` by the verifiers and observers to ask first.
+    fn partition_members(&self, members: &[Member], is_recent_batch: bool) -> Vec<(Candidates, Vec<Member>)> {
         let committee = self.get_committee();
-        let nodes: Vec<_> = committee.get_verifiers().chain(committee.get_observers()).collect();
-        let mut partitions = BTreeMap::<_, Vec<_>>::new();
-        for &member in members {
-            let node = nodes[(get_period(&member) % nodes.len() as u64) as usize];
-            partitions.entry(node).or_default().push(member);
+        let nodes = committee.get_verifiers().chain(committee.get_observers());
+        let candidates = match is_recent_batch {
+            true => Vec::from_iter((0..count_partitions(&committee)).map(Candidates::Partition)),
+            false => nodes.map(Candidates::StartingAt).collect(),
+        };
+        let mut partitions = Vec::from_iter(candidates.into_iter().map(|it| (it, Vec::new())));
+        for member in members {
+            let index = get_period(member) % partitions.len() as u64;
+            partitions[index as usize].1.push(*member);
         }
+        partitions.retain(|(_, members)| !members.is_empty());
         partitions
     }
 
-    /// Returns the verified receipts of the first valid reply.
+    /// Returns the verified receipts of the first valid reply. There are none if the committee changes meanwhile.
     async fn query_receipts(
         &self,
-        first_choice: NodeIndex,
+        candidates: Candidates,
         members: &[Member],
+        limits: LookupLimits,
     ) -> Result<Vec<BlockReceipt>, ReadError> {
-        let query = Query::Lookup { ids: members.iter().map(|(id, _)| *id).collect() };
-        let judge = |_, reply: QueryReply| {
-            let Answer::Lookup(mut answer) = reply.answer else { return Err(make_mismatch_error()) };
+        let (reader, ids) = (self.limit_timeout(limits), Vec::from_iter(members.iter().map(|(id, _)| *id)));
+        reader.ensure_started().await?;
+        reader.check_log_unchanged()?;
+        let (committee, min_height) = (&self.get_committee(), self.get_min_height());
+        let query = &Query::Lookup { ids: ids.clone() };
+        let request = ReadRequest { committee, query, min_height, candidates, timeout: reader.timeout };
+        let send = |node| self.get_transport().send_lookup(node, min_height, &ids);
+        let judge = |_, (mut answer, known_blocks): (LookupAnswer, Arc<KnownBlocks>)| {
             check_match(answer.receipts.len() <= members.len())?;
-            self.get_verifier().verify_receipts(&mut answer.receipts)?;
+            self.get_verifier().verify_receipts(&mut answer.receipts, ReplySource::Node(&known_blocks))?;
             Ok(Verdict::Accept(answer.receipts))
         };
-        match self.query_nodes(self.get_min_height(), query, Some(first_choice), judge).await {
+        match reader.ask_peers(&request, send, judge).await {
             Err(ReadError::Unconfirmed) => Ok(Vec::new()),
-            result => result,
+            result => result.map(Option::unwrap_or_default),
         }
     }
 

@@ -14,12 +14,15 @@ use attestlog_network::{ClientAddresses, ClientFiles, EpochStore};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::freshness_proof::FreshnessProof;
 use attestlog_types::holdings::LogStart;
-use attestlog_types::wire::{Answer, NodeStatus, Query, QueryError, QueryReply, RelayedAnswer, Scopes};
+use attestlog_types::wire::{
+    Answer, LookupAnswer, NodeStatus, Query, QueryError, QueryReply, RelayedAnswer, Scopes,
+};
 use attestlog_types::{Committee, FinalityProof, Genesis, NodeIndex, TransferId};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, timeout};
 
 use super::hedging::{HedgeSchedule, RepeatBudget};
+use super::lookup::count_partitions;
 use super::renewal::RenewalCache;
 use super::time::TimeFollower;
 use super::{Candidates, ReadPlan, ReadRequest, Reader, Transport};
@@ -27,7 +30,7 @@ use crate::cluster::Cluster;
 use crate::freshness::Round;
 use crate::reply_delays::add_tolerance;
 use crate::submitter::pool::EnginePool;
-use crate::verifier::{Evidence, make_mismatch_error};
+use crate::verifier::{Evidence, KnownBlockCache, KnownBlocks, ReplySource, make_mismatch_error};
 use crate::{FreshnessError, FreshnessProver, FreshnessRounds, NodeError, ReadError};
 pub(crate) use connections::Connections;
 use rounds::ClientTransport;
@@ -42,6 +45,7 @@ pub struct NodeTransport {
     /// Makes processes send the fresh balance reads of one height to different nodes.
     server_hasher: RandomState,
     repeat_budget: RepeatBudget,
+    known_blocks: KnownBlockCache,
     pub(super) renewal_cache: RenewalCache,
     pub(super) time_follower: TimeFollower,
 }
@@ -182,6 +186,7 @@ impl NodeTransport {
             rotation: AtomicUsize::new(rand::random::<u16>().into()),
             server_hasher: RandomState::new(),
             repeat_budget: RepeatBudget::new(),
+            known_blocks: KnownBlockCache::default(),
             renewal_cache: RenewalCache::default(),
             time_follower: TimeFollower::default(),
         }
@@ -208,8 +213,13 @@ impl NodeTransport {
                 alternatives.shuffle(&mut rand::rng());
             }
         }
-        if candidates == Candidates::Nearest {
+        if matches!(candidates, Candidates::Nearest | Candidates::Partition(_)) {
             self.sort_by_delay(&mut nodes, request.min_height, now);
+        }
+        if let Candidates::Partition(partition) = candidates {
+            let all_nodes = committee.get_verifiers().chain(committee.get_observers());
+            let members = Vec::from_iter(all_nodes.skip(partition).step_by(count_partitions(committee)));
+            nodes.sort_by_key(|node| !members.contains(node));
         }
         for node in committee.get_sequencers() {
             if is_healthy(&node) { nodes.push(node) } else { demoted.push(node) }
@@ -234,12 +244,25 @@ impl NodeTransport {
     fn estimate_delay(&self, node: NodeIndex, now: Instant) -> Option<Duration> {
         self.rounds.get_reply_delays().estimate_delay(node, now)
     }
+
+    /// Returns the unverified answer of `node`, and the blocks whose finality proofs it may have omitted.
+    pub(super) async fn send_lookup(
+        &self,
+        node: NodeIndex,
+        min_height: u64,
+        ids: &[TransferId],
+    ) -> Result<(LookupAnswer, Arc<KnownBlocks>), NodeError> {
+        let known_blocks = self.known_blocks.get_blocks(&self.connections.cluster.verifier);
+        let query = Query::CompactLookup { ids: ids.into(), known_heights: known_blocks.get_heights() };
+        match self.connections.send_query(node, min_height, query).await?.answer {
+            Answer::Lookup(answer) => Ok((answer, known_blocks)),
+            _ => Err(make_mismatch_error()),
+        }
+    }
 }
 
 impl Transport for NodeTransport {
     const IS_AUTHENTICATED: bool = true;
-    /// A node proves this many without handing them to another thread.
-    const FRESH_BATCH_SIZE: usize = 64;
     type Round = Arc<Round>;
 
     fn get_peer_name(&self, node: NodeIndex) -> String {
@@ -269,18 +292,17 @@ impl Transport for NodeTransport {
         committee.is_quorum(stake) && committee.get_nodes().all(lacks_data)
     }
 
-    fn plan_read(&self, request: &ReadRequest) -> ReadPlan {
+    fn plan_read(&self, request: &ReadRequest, is_budgeted: bool) -> ReadPlan {
         let now = Instant::now();
         let nodes = self.order_nodes(request, now);
         let is_measured = request.candidates == Candidates::Nearest;
         let expected_delay = is_measured.then(|| self.estimate_delay(nodes[0], now)).flatten();
-        let is_balance_read = matches!(request.query, Query::Accounts { .. });
-        if is_balance_read {
+        if is_budgeted {
             self.repeat_budget.record_query();
         }
-        let is_reserved = |node: &NodeIndex| is_balance_read && request.committee.is_sequencer(*node);
+        let is_reserved = |node: &NodeIndex| is_budgeted && request.committee.is_sequencer(*node);
         let (reserved_peers, peers): (VecDeque<_>, _) = nodes.into_iter().partition(is_reserved);
-        ReadPlan { peers, reserved_peers, hedges: HedgeSchedule::for_node(request.query, expected_delay) }
+        ReadPlan { peers, reserved_peers, hedges: HedgeSchedule::for_node(request, expected_delay) }
     }
 
     fn take_repeats(&self, count: usize) -> usize {
@@ -317,10 +339,10 @@ impl Transport for NodeTransport {
         min_height: u64,
         ids: &[TransferId],
     ) -> Result<Vec<Arc<Evidence>>, NodeError> {
-        let reply = self.connections.send_query(node, min_height, Query::Lookup { ids: ids.into() }).await?;
-        let Answer::Lookup(answer) = reply.answer else { return Err(make_mismatch_error()) };
-        let answer = RelayedAnswer { answer, ..RelayedAnswer::default() };
-        Ok(vec![self.connections.cluster.verifier.verify_evidence(answer, ids.len(), false)?.into()])
+        let (answer, known_blocks) = self.send_lookup(node, min_height, ids).await?;
+        let (answer, source) =
+            (RelayedAnswer { answer, ..RelayedAnswer::default() }, ReplySource::Node(&known_blocks));
+        Ok(vec![self.connections.cluster.verifier.verify_evidence(answer, ids.len(), source)?.into()])
     }
 
     fn demote_peer(&self, node: NodeIndex) {

@@ -21,6 +21,8 @@ pub(crate) enum Candidates {
     StartingAt(NodeIndex),
     /// All, by the delays that freshness rounds have measured. The read hedges as soon as its reply is late by those.
     Nearest,
+    /// All, beginning with the nearest of the verifiers and observers of this partition of the recent ids.
+    Partition(usize),
     WithRole(Role),
     /// Either the gateways or the nodes among the URLs.
     Servers {
@@ -56,8 +58,6 @@ pub(crate) trait Transport: Send + Sync + Sized + 'static {
     /// Whether the connection proves which node has answered. Otherwise only signatures carry stake, and the caller
     /// repeats a failed read, since its servers back off.
     const IS_AUTHENTICATED: bool;
-    /// The balance reads of one round are split into queries of this size.
-    const FRESH_BATCH_SIZE: usize;
     type Round: Send + Sync;
 
     fn get_peer_name(&self, peer: NodeIndex) -> String;
@@ -76,9 +76,10 @@ pub(crate) trait Transport: Send + Sync + Sized + 'static {
         is_after_data: impl Fn(&LogStart) -> bool,
     ) -> bool;
 
-    fn plan_read(&self, request: &ReadRequest) -> ReadPlan;
+    /// A read that `is_budgeted` can come in floods, so its repeats are limited, and it spares the sequencers.
+    fn plan_read(&self, request: &ReadRequest, is_budgeted: bool) -> ReadPlan;
 
-    /// Returns how many of `count` further peers a late balance query may ask.
+    /// Returns how many of `count` further peers a budgeted read may ask.
     fn take_repeats(&self, count: usize) -> usize {
         count
     }

@@ -7,7 +7,7 @@ use attestlog_types::wire::{MAX_LOOKUP_IDS, RelayedAnswer, encode_frame};
 use attestlog_types::{AbsenceStatement, BlockReceipt, Committee, Genesis, NodeIndex, TransferId};
 use bytes::Bytes;
 
-use super::{ProofVerifier, check_statement_count, is_blocking_set, is_same_committee};
+use super::{KnownBlocks, ProofVerifier, check_statement_count, is_blocking_set, is_same_committee};
 use crate::{LookupResult, NodeError, Receipt, UnknownReason};
 
 /// An outcome with its receipt in both forms.
@@ -98,20 +98,41 @@ impl Evidence {
     }
 }
 
+/// Where the answer to a lookup comes from.
+#[derive(Clone, Copy)]
+pub(crate) enum ReplySource<'a> {
+    /// A client port, for a query that named these blocks.
+    Node(&'a KnownBlocks),
+    HttpServer,
+}
+
 impl ProofVerifier {
-    pub(crate) fn verify_receipts(&self, receipts: &mut [BlockReceipt]) -> Result<(), NodeError> {
+    /// Afterwards each of `receipts` has a complete finality proof.
+    pub(crate) fn verify_receipts(
+        &self,
+        receipts: &mut [BlockReceipt],
+        source: ReplySource,
+    ) -> Result<(), NodeError> {
         receipts.iter_mut().try_for_each(|receipt| {
             receipt.check_inclusion()?;
-            self.verify_finality(&mut receipt.finality)
+            let finality = &mut receipt.finality;
+            let ReplySource::Node(known_blocks) = source else { return self.verify_finality(finality) };
+            if finality.certificate.is_none()
+                && let Some(known_proof) = known_blocks.find_proof(&finality.header)
+            {
+                *finality = known_proof;
+                return Ok(());
+            }
+            self.verify_finality(finality).inspect(|()| known_blocks.add_proof(finality))
         })
     }
 
-    /// Fails unless every proof in `relayed` is valid. `id_count` ids were requested, over HTTP if `is_relayed`.
+    /// Fails unless every proof in `relayed` is valid. `id_count` ids were requested.
     pub(crate) fn verify_evidence(
         &self,
         relayed: RelayedAnswer,
         id_count: usize,
-        is_relayed: bool,
+        source: ReplySource,
     ) -> Result<Evidence, NodeError> {
         Evidence::check_size(&relayed, id_count)?;
         let RelayedAnswer { mut answer, expiry_proof, detail } = relayed;
@@ -125,8 +146,8 @@ impl ProofVerifier {
             unavailable_ids: HashSet::from_iter(answer.unavailable),
             detail,
         };
-        self.verify_receipts(&mut answer.receipts)?;
-        if is_relayed {
+        self.verify_receipts(&mut answer.receipts, source)?;
+        if matches!(source, ReplySource::HttpServer) {
             answer.receipts.into_iter().for_each(|receipt| evidence.add_relayed_receipt(receipt.into()));
         } else {
             let create_outcome = |(id, receipt)| (id, ProvenOutcome { receipt, portable_receipt: None });

@@ -288,7 +288,9 @@ impl Chain {
                     is_denied.then(|| AccountDenial::sign(committee, node, key, request, height)),
                 ))
             }
-            Query::Lookup { ref ids } => Answer::Lookup(self.lookup_ids(node, ids)),
+            Query::Lookup { ref ids } | Query::CompactLookup { ref ids, .. } => {
+                Answer::Lookup(self.lookup_ids(node, ids))
+            }
             Query::Fact { subject, height: requested, with_signature } => {
                 let height = requested.unwrap_or(height);
                 let fact = match subject {

@@ -283,13 +283,27 @@ async fn serve_connection(index: NodeIndex, mut connection: ClientConnection, st
                 (node.handle_submit)(chain, request_id, envelope)
             }
             ClientRequest::Ping => vec![ServerMessage::Pong],
-            ClientRequest::Query { request_id, query, .. } => (node.handle_query)(chain, index, &query)
+            ClientRequest::Query { request_id, query, .. } => handle_query(node, chain, index, query)
                 .map(|reply| ServerMessage::Reply { request_id, reply: reply.map(Box::new) })
                 .into_iter()
                 .collect(),
         };
         messages.iter().for_each(|message| send_message(&connection.sender, message));
     }
+}
+
+/// Handlers see a compact lookup as a plain one, and answer it in full.
+fn handle_query(node: &mut Node, chain: &Chain, index: NodeIndex, query: Query) -> MockReply {
+    let Query::CompactLookup { ids, known_heights } = query else {
+        return (node.handle_query)(chain, index, &query);
+    };
+    let mut reply = (node.handle_query)(chain, index, &Query::Lookup { ids });
+    if let Some(Ok(QueryReply { answer, .. })) = &mut reply {
+        for proof in answer.iter_finality_proofs().filter(|it| known_heights.contains(it.header.height)) {
+            *proof = attestlog_types::FinalityProof::new_omitted(proof.header);
+        }
+    }
+    reply
 }
 
 fn send_message(sender: &FrameSender, message: &ServerMessage) {

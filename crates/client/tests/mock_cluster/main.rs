@@ -12,6 +12,7 @@ mod fresh_reads;
 mod history;
 mod keys;
 mod linked_groups;
+mod lookup_batches;
 mod reads;
 mod restored_log;
 mod retries;

@@ -106,7 +106,11 @@ impl LyingService {
             (ClientLie::Absence, _, Answer::Account { account, proof, .. }) => {
                 (*account, *proof) = (None, None)
             }
-            (ClientLie::Absence, Query::Lookup { ids }, Answer::Lookup(answer)) => {
+            (
+                ClientLie::Absence,
+                Query::Lookup { ids } | Query::CompactLookup { ids, .. },
+                Answer::Lookup(answer),
+            ) => {
                 let attestlog_types::Membership { committee, own, key, .. } = &*self.replica.get_membership();
                 let absence = Some(AbsenceStatement::sign(committee, own.id, key, ids));
                 *answer = LookupAnswer { absence, ..LookupAnswer::default() };

@@ -6,8 +6,9 @@ use attestlog_types::{Currency, CurrencySource};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 
-use super::Batch;
+use super::BalanceRead;
 use crate::reader::Transport;
+use crate::reader::batching::{Batch, MAX_BATCH_SIZE};
 use crate::{ReadError, Reader};
 
 /// About 40 MB. A full cache is cleared, and the busy accounts return to it at once.
@@ -24,7 +25,7 @@ impl<T: Transport> Reader<T> {
         let mut currencies = HashMap::new();
         let mut missing_sources = HashSet::new();
         // The lock is held for one chunk at a time, since a catch-up passes many thousands of sources.
-        for chunk in sources.chunks(T::FRESH_BATCH_SIZE) {
+        for chunk in sources.chunks(MAX_BATCH_SIZE) {
             let cache = self.shared.currencies.lock().expect("no holder panics");
             for source in chunk {
                 match (source, cache.get(source)) {
@@ -38,9 +39,8 @@ impl<T: Transport> Reader<T> {
             }
         }
         let reader = self.without_rounds();
-        let queries = stream::iter(missing_sources)
-            .chunks(T::FRESH_BATCH_SIZE)
-            .map(|chunk| reader.query_currencies(chunk));
+        let queries =
+            stream::iter(missing_sources).chunks(MAX_BATCH_SIZE).map(|chunk| reader.query_currencies(chunk));
         let mut answers = queries.buffer_unordered(MAX_CONCURRENT_QUERIES);
         while let Some(answer) = answers.try_next().await? {
             let mut cache = self.shared.currencies.lock().expect("no holder panics");
@@ -58,17 +58,15 @@ impl<T: Transport> Reader<T> {
         &self,
         sources: Vec<CurrencySource>,
     ) -> Result<Vec<(CurrencySource, Option<Currency>)>, ReadError> {
-        let (mut batch, mut receivers) = (Batch::new(), Vec::new());
+        let (mut reads, mut receivers) = (Vec::new(), Vec::new());
         for source in &sources {
             let (sender, receiver) = oneshot::channel();
-            batch
-                .entry(source.get_account().expect("a known currency is not read"))
-                .or_default()
-                .push(sender);
+            reads.push((source.get_account().expect("a known currency is not read"), sender));
             receivers.push(receiver);
         }
         // A task of its own, so that several threads verify the proofs.
-        tokio::spawn(self.clone().answer_batch(batch));
+        let reader = self.clone();
+        tokio::spawn(async move { reader.run_batch(BalanceRead, Batch::new(reads)).await });
         let (genesis_count, mut answer) = (self.get_genesis().account_count, Vec::new());
         for (source, receiver) in sources.into_iter().zip(receivers) {
             let read = receiver.await.unwrap_or(Err(ReadError::Timeout(self.timeout)))?;
