@@ -1,8 +1,10 @@
 """A lookup gets its outcomes, whatever the size of their proofs."""
 
+import asyncio
 import struct
+import threading
 
-from attestlog import Status, create_transfer
+from attestlog import AsyncClient, Status, create_transfer
 from mock_server import create_client, serve_proofs
 from proof_builder import build_proof
 
@@ -25,3 +27,21 @@ def test_lookup_whose_reply_is_too_large_is_split(start_server):
     proofs = {transfer: build_proof(transfer) for transfer in (transfers[0], transfers[-1])}
     outcomes = create_client(start_server(get_reply=get_reply), timeout=30).look_up_outcomes(transfers)
     assert [outcomes[0].status, outcomes[-1].status] == [Status.COMMITTED] * 2
+
+
+def test_concurrent_lookups_with_one_min_height_share_requests(start_server):
+    lookup_count, are_all_started = 400, threading.Event()
+    server = start_server(get_reply=lambda _: are_all_started.wait(60) and serve_proofs())
+
+    async def look_up_concurrently():
+        client = create_client(server, client_type=AsyncClient, timeout=60)
+        ids = [create_transfer(1, 2, 3).id for _ in range(lookup_count)]
+        lookups = asyncio.gather(*(client.look_up_outcomes([transfer_id], min_height=5) for transfer_id in ids))
+        await asyncio.sleep(0)
+        are_all_started.set()
+        return await lookups
+
+    assert {outcome.status for [outcome] in asyncio.run(look_up_concurrently())} == {Status.PENDING}
+    requests = [request for request in server.requests if request.query == "Lookup"]
+    assert {struct.unpack_from("<Q", request.body)[0] for request in requests} == {5}
+    assert len(requests) < lookup_count

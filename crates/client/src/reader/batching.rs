@@ -31,6 +31,8 @@ const MAX_OVERLOAD_QUEUE_LENGTH: usize = 4096;
 
 type ResultSender<V> = oneshot::Sender<Result<V, ReadError>>;
 type Read<K, V> = (K, ResultSender<V>);
+/// With the time at which it began to wait for a batch.
+type QueuedRead<K, V> = (Instant, Read<K, V>);
 
 /// A kind of read with a queue of its own in each reader.
 pub(super) trait BatchedRead<T: Transport>: Copy + Send + Sync + 'static {
@@ -88,8 +90,7 @@ pub(super) struct ReadQueue<K, V>(Mutex<QueueState<K, V>>);
 struct QueueState<K, V> {
     /// A fresh reader's reads, by the number of the round that they wait for.
     round_reads: BTreeMap<u64, Vec<Read<K, V>>>,
-    /// The reads that wait for a batch, with the time since when.
-    queued_reads: VecDeque<(Instant, Read<K, V>)>,
+    queued_reads: VecDeque<QueuedRead<K, V>>,
     /// Whether `queued_reads` wait only for a slot.
     is_due: bool,
     last_batch_time: Option<Instant>,
@@ -131,7 +132,7 @@ impl<K, V> QueueState<K, V> {
     }
 
     /// Takes a slot for the reads that it returns.
-    fn take_due_reads(&mut self, now: Instant) -> Option<Vec<(Instant, Read<K, V>)>> {
+    fn take_due_reads(&mut self, now: Instant) -> Option<Vec<QueuedRead<K, V>>> {
         let count = self.queued_reads.len().min(MAX_BATCH_SIZE);
         self.is_due |=
             count == MAX_BATCH_SIZE || self.last_batch_time.is_none_or(|it| now >= it + BATCH_INTERVAL);
@@ -229,11 +230,7 @@ impl<T: Transport> Reader<T> {
         batch_count
     }
 
-    async fn run_batch_in_slot<R: BatchedRead<T>>(
-        self,
-        kind: R,
-        reads: Vec<(Instant, Read<R::Key, R::Value>)>,
-    ) {
+    async fn run_batch_in_slot<R: BatchedRead<T>>(self, kind: R, reads: Vec<QueuedRead<R::Key, R::Value>>) {
         let mut run = pin!(self.run_batch(kind, Batch::new(reads.into_iter().map(|(_, read)| read))));
         let has_ended = timeout(MAX_SLOT_DURATION, &mut run).await.is_ok();
         {

@@ -21,8 +21,8 @@ pub(super) const MAX_SMALL_LOOKUP_IDS: usize = 16;
 /// In a larger lookup, the ids of one such period go to the same node. They lie in the same few blocks, so
 /// each block is decoded and cached by a few nodes instead of all. See `journal/retry-floods.md`.
 const PARTITION_PERIOD_MS: u64 = 256;
-/// A batch of recent ids goes to this many nodes at most, which together cache a minute at 250,000 transfers/s. It is
-/// prime, so that each partition has nodes of every site if their numbers alternate.
+/// A batch of recent ids goes to this many nodes at most, so that its queries stay large and each node indexes only a
+/// part of the blocks. It is prime, so that each partition has nodes of every site if their numbers alternate.
 const MAX_RECENT_PARTITIONS: usize = 5;
 const MAX_CONCURRENT_QUERIES: usize = 32;
 /// Twice a node's slots for old ids. It would shed a longer queue.

@@ -75,8 +75,8 @@ async fn concurrent_lookups_share_queries_and_get_their_own_results() {
     for _ in 0..2 {
         let query_count = handle_lookups(&cluster, NON_SEQUENCERS, answer_honestly);
         assert_eq!(look_up_statuses(&reader, &ids).await, expected);
-        // Five partitions, and two searches for a blocking set. Each may ask every node.
-        assert!((1..=7 * NON_SEQUENCERS.len()).contains(&query_count.lock()), "{query_count:?}");
+        // The first lookup, five partitions, and two searches for a blocking set. Each may ask every node.
+        assert!((1..=8 * NON_SEQUENCERS.len()).contains(&query_count.lock()), "{query_count:?}");
     }
 }
 
