@@ -37,7 +37,6 @@ mod host;
 mod incarnations;
 mod intake;
 mod journal;
-mod key_run_file;
 mod liveness;
 mod metrics;
 mod peer_inbox;

@@ -1,11 +1,10 @@
 //! Opens the store, recovers the state and starts every thread.
 
 use std::num::NonZeroU64;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use attestlog_api::{ApiState, HttpListener, create_router};
 use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, get_worker_thread_count};
@@ -42,7 +41,6 @@ use crate::host::NodeHost;
 use crate::incarnations::IncarnationSearch;
 use crate::intake::start_intake;
 use crate::journal::Journal;
-use crate::key_run_file::KeyRunFile;
 use crate::liveness::VerifierLiveness;
 use crate::metrics::Metrics;
 use crate::peer_inbox::PeerInbox;
@@ -124,7 +122,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let client_runtime = create_runtime("clients", thread_count)?;
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
 
-    let ledger_config = create_ledger_config(thread_count, &shared.data_directory)?;
+    let ledger_config = create_ledger_config(thread_count)?;
     let probe = StateProbe::new(&shared.replica, &settings, shared.read_clocks().wall_us);
     if probe.is_none() {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
@@ -248,13 +246,10 @@ fn create_thread_pool(name: &'static str, thread_count: usize) -> Result<Option<
     Ok(pool.transpose()?.map(Arc::new))
 }
 
-fn create_ledger_config(thread_count: usize, data_directory: &Path) -> Result<LedgerConfig> {
-    let run_store = KeyRunFile::create(data_directory)
-        .with_context(|| format!("cannot create a temporary file in {}", data_directory.display()))?;
+fn create_ledger_config(thread_count: usize) -> Result<LedgerConfig> {
     Ok(LedgerConfig {
         hash_seed: rand::random(),
         thread_pool: create_thread_pool("compute", thread_count)?,
-        run_store: Some(Arc::new(run_store)),
         ..LedgerConfig::default()
     })
 }
@@ -313,7 +308,11 @@ async fn start_client_servers(
     let tokens = Arc::new(directory.open_token_store()?);
     let client_tokens = tokens.clone();
     let authorize = move |token: &str| tokens.authorize(token);
-    let service = Arc::new(NodeService::new(shared.clone(), start_history(shared)?));
+    let service = Arc::new(NodeService::new(
+        shared.clone(),
+        start_history(shared)?,
+        get_worker_thread_count(config.worker_threads),
+    ));
 
     let listener = ClientListener::bind(
         &addresses.client.to_string(),
