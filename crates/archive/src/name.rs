@@ -80,6 +80,11 @@ impl ObjectName {
         self.day.is_none()
     }
 
+    /// Returns the heights below the overlap. Only those are found by their time, since the overlap may reach the next day.
+    pub(crate) fn get_own_heights(&self) -> std::ops::RangeInclusive<u64> {
+        self.range.first_height..=self.next_height - 1
+    }
+
     /// Returns the path within the archive.
     pub fn format_path(&self) -> String {
         format!("{}/{}", self.format_prefix(), self.format_file_name())

@@ -43,7 +43,7 @@ pub struct Executor {
 }
 
 /// Runs after the ledger's final height has risen, while the heights since the last call can still be pinned.
-pub type FinalityObserver = Box<dyn FnMut(&Ledger) + Send>;
+pub type FinalityObserver = Box<dyn FnMut(&Ledger) + Send + Sync>;
 
 /// What the stages share.
 pub(crate) struct StageContext {

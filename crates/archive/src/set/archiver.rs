@@ -210,7 +210,7 @@ impl Archiver {
             pass.member.verify_object(&pass.reader, Some(pass.log), &name)?;
             let byte_count = store.get_request_counts().read_bytes - start_bytes + SCRUB_OVERHEAD_BYTES;
             self.scrub_time += Duration::from_micros(byte_count * 1_000_000 / SCRUB_BYTES_PER_SECOND);
-            self.scrubbed_height = Some(name.range.last_height);
+            self.scrubbed_height = Some(name.next_height - 1);
         }
         Ok(())
     }
@@ -301,15 +301,34 @@ impl Member {
         let (mut names, mut covered_height) = (Vec::new(), 0);
         for (first_height, last_height) in heights.into_iter().map(RangeInclusive::into_inner) {
             while names.len() < max_count && covered_height < last_height {
-                let candidates = catalog.find_by_height(first_height.max(covered_height + 1))?.into_iter();
-                let candidates = candidates
-                    .filter(|name| name.range.last_height <= max_height && is_candidate(name, &self.record));
-                let Some(name) = candidates.max_by_key(|name| name.range.last_height) else { break };
-                covered_height = name.range.last_height;
+                let height = first_height.max(covered_height + 1);
+                let mut candidates = catalog.find_by_height(height)?;
+                candidates
+                    .retain(|name| name.range.last_height <= max_height && is_candidate(name, &self.record));
+                let best = candidates.into_iter().max_by_key(|name| name.next_height);
+                let Some(name) = best.filter(|name| name.next_height > height) else { break };
+                covered_height = name.next_height - 1;
                 names.push(name);
             }
         }
         Ok(names)
+    }
+
+    /// The settings cannot resolve a link, because its volume may hang.
+    fn check_outside_data_directory(&self) -> Result<()> {
+        let (Location::Directory(path), Some(data_directory)) =
+            (&self.location, self.record.directory.ancestors().nth(2))
+        else {
+            return Ok(());
+        };
+        match (path.canonicalize(), data_directory.canonicalize()) {
+            (Ok(path), Ok(data_directory)) if path.starts_with(&data_directory) => {
+                Err(ArchiveError::InvalidSettings(format!(
+                    "it leads to {path:?}, but must lie outside data_directory"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn import_old_archive(&self, path: &Path, set: &ArchiveSet, epochs: &EpochChain) -> Result<()> {
@@ -337,6 +356,7 @@ impl Member {
                 .map_err(|error| ArchiveError::new_unavailable("create", &self.location, error))?;
         }
         let store = Store::connect(&self.location, set.settings.variables.clone())?;
+        self.check_outside_data_directory()?;
         drop(call);
         if let (Location::Directory(path), true) = (&self.location, self.is_written) {
             self.import_old_archive(path, set, epochs)?;

@@ -71,8 +71,8 @@ impl Inventory {
             let recorded = BTreeSet::from_iter(recorded.iter().map(ObjectName::format_path));
             let checked = names.iter().filter(|name| recorded.contains(&name.format_path()));
             let heights = DayHeights {
-                stored: subtract_ranges(names.iter().map(|name| name.range.get_heights()), []),
-                checked: subtract_ranges(checked.map(|name| name.range.get_heights()), []),
+                stored: subtract_ranges(names.iter().map(|name| name.get_own_heights()), []),
+                checked: subtract_ranges(checked.map(|name| name.get_own_heights()), []),
             };
             Ok((heights, listed_defects))
         });

@@ -92,7 +92,8 @@ struct MemberState {
 }
 
 impl ArchiveSet {
-    /// Fails if a location or an `AWS_*` variable is invalid, and touches no archive. The records go to `record_directory`.
+    /// Fails if a location or an `AWS_*` variable is invalid, and touches no archive. The records go to `record_directory`,
+    /// whose parent is the node's data directory.
     pub fn new(settings: ArchiveSettings, record_directory: &Path) -> Result<Self> {
         let create_member = |config: &ArchiveConfig| {
             let location: Location = config.location.parse()?;

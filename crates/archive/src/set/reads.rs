@@ -117,7 +117,7 @@ impl<'a> Source<'a> {
     }
 
     fn find_recorded_name(&self, catalog: &Catalog, height: u64) -> Option<ObjectName> {
-        self.member.select_objects(catalog, vec![height..=height], u64::MAX, 1).ok()?.pop()
+        catalog.find_by_height(height).ok()?.into_iter().rfind(|name| is_candidate(name, &self.member.record))
     }
 
     /// Returns `None` only if the archive has no name with `height`.

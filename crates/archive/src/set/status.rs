@@ -133,7 +133,7 @@ impl Member {
 
     pub(super) fn list_unreplaced_defects(&self, stored: &Heights) -> Vec<(ObjectName, Defect)> {
         let mut defects = self.record.list_defects();
-        defects.retain(|(name, _)| !subtract_ranges([name.range.get_heights()], stored.clone()).is_empty());
+        defects.retain(|(name, _)| !subtract_ranges([name.get_own_heights()], stored.clone()).is_empty());
         defects
     }
 
@@ -167,8 +167,7 @@ impl Member {
             let settled = [stored.clone(), log.get_accepted_losses()].concat();
             let defects = self.list_unreplaced_defects(&settled);
             conditions.extend(defects.first().map(|(_, defect)| (Condition::Damaged, defect.reason.clone())));
-            let excluded =
-                settled.into_iter().chain(defects.iter().map(|(name, _)| name.range.get_heights()));
+            let excluded = settled.into_iter().chain(defects.iter().map(|(name, _)| name.get_own_heights()));
             let missing = subtract_ranges([1..=last_height.max(log.get_expired_height())], excluded);
             let epoch = log.get_epochs().get_latest().clone();
             if !missing.is_empty() {

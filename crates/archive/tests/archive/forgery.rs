@@ -55,6 +55,13 @@ impl ParsedObject {
     }
 }
 
+pub fn replace_with_false_index(storage: &TestStorage, name: &ObjectName) {
+    let mut object = ParsedObject::read(storage, name);
+    object.falsify_index();
+    object.write_renamed(storage, name, &object.encode_contents());
+    storage.delete_object(&name.format_path());
+}
+
 pub fn false_id_index_fails_the_read_back(storage: &TestStorage) {
     let log = TestLog::new(20).with_blocks(30);
     let archive = storage.open_archive(&log);

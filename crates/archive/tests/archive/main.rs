@@ -6,6 +6,8 @@ mod formats;
 mod links;
 mod locations;
 mod log;
+mod node;
+mod nodes;
 mod reads;
 mod s3_server;
 mod snapshots;
@@ -57,5 +59,15 @@ define_tests!(
     links::lost_links_are_errors_until_they_are_written_again,
     snapshots::snapshots_share_chunks_and_follow_the_lineage,
     snapshots::damaged_snapshot_is_passed_over_until_it_is_written_again,
+    nodes::node_prunes_only_what_it_has_read_back_from_every_archive,
+    nodes::defective_object_permits_no_pruning_until_a_writer_replaces_it,
+    nodes::writer_mends_an_archive_from_another,
+    nodes::second_writer_adds_no_copy_and_continues_alone,
+    nodes::archive_of_another_log_or_cluster_is_neither_claimed_nor_written,
+    nodes::nothing_is_pruned_without_the_epoch_proofs,
+    nodes::writer_continues_an_archive_after_a_recovery,
+    nodes::wiped_node_states_absence_only_from_objects_that_it_has_verified,
+    nodes::checked_reads_name_exactly_the_holes_that_may_overlap,
+    nodes::object_of_retired_keys_proves_no_absence,
     locations::only_an_empty_location_becomes_an_archive,
 );

@@ -12,8 +12,6 @@ use crate::shared::Shared;
 
 /// A writer's backfill of expired blocks waits while about this much of them is on its data disk.
 const MAX_PASSING_BYTES: u64 = 16 << 20;
-/// Below this free share of the data disk, no node backfills expired blocks.
-const MIN_AVAILABLE_RATIO: f64 = 0.2;
 
 pub struct Monitor {
     slots: Vec<Arc<SnapshotSlot>>,
@@ -31,10 +29,10 @@ impl Monitor {
             (shared.archives.compute_archived_heights(log), shared.archives.list_statuses(log));
         self.slots.iter().for_each(|slot| slot.release_old_pin());
 
-        let disk = rustix::fs::statvfs(&shared.data_directory).ok();
-        let is_disk_low =
-            disk.as_ref().is_some_and(|it| (it.f_bavail as f64) < MIN_AVAILABLE_RATIO * it.f_blocks as f64);
-        let is_backfill_paused = is_disk_low || self.is_writer_busy(shared, &statuses);
+        let limit_bytes = Self::find_backfill_limit(shared, &statuses);
+        let gap = log.list_missing_ranges().pop();
+        let is_backfill_paused =
+            gap.is_some_and(|gap| log.estimate_prunable_bytes(gap.end() + 1) > limit_bytes);
         log.set_archived_heights(ArchivedHeights { is_backfill_paused, ..heights });
 
         let disk_duration =
@@ -43,17 +41,17 @@ impl Monitor {
         shared.status.lock().archive_problems = self.report_conditions(&statuses, disk_duration);
     }
 
-    /// Returns whether expired blocks above a gap wait to be archived and pruned, and soon will be.
-    fn is_writer_busy(&self, shared: &Shared, statuses: &[ArchiveStatus]) -> bool {
-        let (log, settings) = (shared.replica.chain.get_reader(), shared.archives.get_settings());
+    /// Returns how many bytes of expired blocks the data disk may hold before their backfill waits. A node that cannot
+    /// archive them itself keeps them for as long as they take less space than remains free.
+    fn find_backfill_limit(shared: &Shared, statuses: &[ArchiveStatus]) -> u64 {
         let is_working = |status: &ArchiveStatus| {
             status.conditions.keys().all(|it| matches!(it, Condition::Incomplete | Condition::Behind))
         };
-        if !settings.archives.iter().all(|archive| archive.is_written) || !statuses.iter().all(is_working) {
-            return false;
+        let archives = &shared.archives.get_settings().archives;
+        if archives.iter().all(|archive| archive.is_written) && statuses.iter().all(is_working) {
+            return MAX_PASSING_BYTES;
         }
-        let Some(gap) = log.list_missing_ranges().pop() else { return false };
-        log.estimate_prunable_bytes(gap.end() + 1) > MAX_PASSING_BYTES
+        rustix::fs::statvfs(&shared.data_directory).map_or(0, |disk| disk.f_bavail * disk.f_frsize)
     }
 
     /// Logs each new condition, and returns a message for each current one.

@@ -31,19 +31,25 @@ fn select_segment(context: &Context) -> Result<Option<Segment>> {
         state.retention.is_some_and(|retention| !retention.has_archives)
             || subtract_ranges([segment.range.get_heights()], state.archived.prunable.clone()).is_empty()
     };
-    let candidate = (state.catalog.get_segments().windows(2).map(|pair| (pair[0], pair[1])))
+    let mut expired = (state.catalog.get_segments().windows(2).map(|pair| (pair[0], pair[1])))
         .take_while(|(it, _)| it.range.last_timestamp_us < expiry_us && it.range.last_height <= sealed_height)
-        .find(|(segment, _)| is_prunable(segment));
+        .peekable();
+    if expired.peek().is_none() {
+        return Ok(None);
+    }
+    let candidate = expired.find(|(segment, _)| is_prunable(segment));
     drop(state);
-    let Some((segment, next)) = candidate else { return Ok(None) };
     // Recovery falls back to the oldest snapshot. It needs the blocks above it and its id window.
     let oldest_height =
         context.snapshots.list_heights()?.first().copied().filter(|height| *height <= durable_height);
     let snapshot = oldest_height.map(|height| context.snapshots.open_latest(height)).transpose()?.flatten();
     let window_start_us = snapshot.map(|it| compute_window_start_us(&context.log.genesis, it.get_header()));
-    context.log.state.write().window_start_us = window_start_us.unwrap_or(0);
+    let window_start_us = window_start_us.unwrap_or(0);
+    context.log.state.write().window_start_us = window_start_us;
     // Only a block at or before the window's start proves to recovery that the window is whole.
-    Ok(window_start_us.filter(|start_us| next.range.first_timestamp_us <= *start_us).map(|_| segment))
+    Ok(candidate
+        .filter(|(_, next)| next.range.first_timestamp_us <= window_start_us)
+        .map(|(segment, _)| segment))
 }
 
 fn remove_segment(context: &mut Context, segment: Segment) -> Result<()> {
