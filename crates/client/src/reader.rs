@@ -41,7 +41,7 @@ pub use block_stream::{BlockBatch, BlockCursor, BlockStream};
 pub use facts::HoldRead;
 pub(crate) use failover::Verdict;
 pub(crate) use hedging::HedgeSchedule;
-pub use history::HistoryPage;
+pub use history::{HistoryOrder, HistoryPage, HistoryQuery, PastBalance};
 pub(crate) use nodes::Connections;
 pub use nodes::NodeTransport;
 pub use relay::AccountsProof;

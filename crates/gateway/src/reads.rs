@@ -145,11 +145,9 @@ impl VerifiedReads {
                 Answer::Entries(reader.read_entries(position, count as usize).await?.map(select_entries))
             }
             Query::Signer { public_key } => Answer::Signer(reader.find_signer(public_key).await?),
-            Query::AccountHistory { account, from_us, to_us, from_position, limit } => {
-                let page = reader.read_account_history(account, from_us..to_us, from_position, limit).await?;
-                let answer =
-                    Answer::AccountHistory { entries: page.entries, next_position: page.next_position };
-                return Ok(QueryReply { height: page.height, answer });
+            Query::AccountHistory(query) => return Ok(reader.read_history_page(query).await?.into_reply()),
+            Query::PastBalance { account, time_us } => {
+                Answer::PastBalance(reader.read_past_balance(account, time_us).await?)
             }
             Query::Reports => reader.query_any_node(Query::Reports).await?.answer,
             Query::EpochProofs { from_epoch } => {

@@ -5,218 +5,221 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use attestlog_types::Hash;
-use parking_lot::RwLock;
+use attestlog_storage::Cache;
+use attestlog_types::history::MAX_SEARCHED_ENTRIES;
+use parking_lot::{Mutex, RwLock};
 
 use crate::FinalLog;
 use crate::error::Result;
-use crate::page::Posting;
-use crate::run::{PendingRun, Run, RunOrigin};
+use crate::posting::Posting;
+use crate::run::{DirectoryCache, PendingRun, Run, RunId, RunOrigin};
 
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryConfig {
-    /// A new run ends at this many postings, which take 16 bytes each in memory.
-    pub max_buffered_postings: usize,
-    /// A new run also ends at this many blocks. Both limits bound the work that a restart repeats.
-    pub max_buffered_blocks: u64,
-    /// Merges create no larger run, which bounds the free space that they need.
-    pub max_run_bytes: u64,
-    /// A query reads up to this many blocks that are not indexed, and fails if it needs more.
-    pub max_scanned_blocks: u64,
-    /// A page ends after this many indexed blocks, each of which may cost a decompression.
-    pub max_page_blocks: usize,
+    /// One step indexes at most this many entries, which take 48 bytes each in memory.
+    pub max_step_entries: u64,
+    /// A run of fewer new entries stays in memory. The next start builds it again, as a file.
+    pub min_file_entries: u64,
+    /// No run crosses a multiple of this position. A run between two is **whole**: the same on every node, and archived.
+    pub whole_run_entries: u64,
+    /// A query reads up to this many consecutive entries that are not indexed, and fails if it needs more.
+    pub max_scanned_entries: u64,
+    /// A page that selects a reference ends after this many of the account's entries.
+    pub max_searched_entries: usize,
+    /// For the inner nodes of the runs.
+    pub cache_bytes: usize,
 }
 
 impl Default for HistoryConfig {
     fn default() -> Self {
         Self {
-            max_buffered_postings: 1 << 20,
-            max_buffered_blocks: 1 << 14,
-            max_run_bytes: 4 << 30,
-            max_scanned_blocks: 1024,
-            max_page_blocks: 512,
+            max_step_entries: 1 << 19,
+            min_file_entries: 1 << 18,
+            whole_run_entries: 1 << 28,
+            max_scanned_entries: 1 << 18,
+            max_searched_entries: MAX_SEARCHED_ENTRIES,
+            cache_bytes: 32 << 20,
         }
     }
 }
 
-/// Every posting of `heights`, in the order in which the blocks were read.
-#[derive(Clone)]
-pub(crate) struct Buffer {
-    pub heights: Range<u64>,
-    pub postings: Vec<Posting>,
-    /// The hash of the highest block. `None` while `heights` is empty.
-    last_hash: Option<Hash>,
-}
+/// Ascending and disjoint.
+pub(crate) type Runs = Arc<Vec<Arc<Run>>>;
 
-impl Buffer {
-    fn new(height: u64) -> Self {
-        Self { heights: height..height, postings: Vec::new(), last_hash: None }
-    }
-
-    fn is_full(&self, config: &HistoryConfig) -> bool {
-        self.postings.len() >= config.max_buffered_postings
-            || self.heights.end - self.heights.start >= config.max_buffered_blocks
-    }
-}
-
-pub(crate) struct State {
-    /// Ascending, disjoint, and below `tail`.
-    pub runs: Vec<Arc<Run>>,
-    pub tail: Buffer,
-}
-
-impl State {
-    fn insert_run(&mut self, run: Run) {
-        let index = self.runs.partition_point(|other| other.heights.start < run.heights.start);
-        self.runs.insert(index, Arc::new(run));
-    }
-}
-
-/// One thread calls [`Self::index_blocks`], another [`Self::maintain_runs`], and any [`Self::read_page`].
+/// One thread each calls [`Self::index_entries`], [`Self::maintain_runs`] and [`Self::follow_archive`]. Any may query.
 pub struct HistoryIndex {
-    pub(crate) log: Arc<dyn FinalLog>,
     pub(crate) directory: PathBuf,
-    pub(crate) cluster_id: Hash,
     pub(crate) config: HistoryConfig,
-    pub(crate) state: RwLock<State>,
+    pub(crate) cache: DirectoryCache,
+    /// The end of the log at the start.
+    opening_position: u64,
+    runs: RwLock<Runs>,
+    /// Orders the changes of `runs` and of the files.
+    change_lock: Mutex<()>,
+    /// Runs from before the start whose last block only the archive can show, ascending.
+    pub(crate) unconfirmed_runs: Mutex<Vec<Arc<Run>>>,
+    /// The lowest position that a query has missed.
+    pub(crate) requested_position: AtomicU64,
+    /// The whole runs that this process has offered to the archives.
+    pub(crate) written_runs: Mutex<Vec<RunId>>,
 }
 
 impl HistoryIndex {
     /// Creates `directory` if necessary. Removes the files that an interrupted write or merge left there, and the
-    /// runs whose last block is not in `log`.
-    pub fn open(
-        log: Arc<dyn FinalLog>,
-        directory: &Path,
-        cluster_id: Hash,
-        config: HistoryConfig,
-    ) -> Result<Self> {
+    /// runs whose last block is not that of `log`. Reads no archive.
+    pub fn open(log: &dyn FinalLog, directory: &Path, config: HistoryConfig) -> Result<Self> {
         fs::create_dir_all(directory)?;
-        let mut candidates = Vec::new();
+        let (mut candidates, held_ranges) = (Vec::new(), log.list_held_ranges());
+        let end_position = log.get_head().get_end_position();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            let is_in_log = |run: &Run| {
-                log.read_header(run.heights.end - 1)
-                    .is_ok_and(|header| header.compute_hash() == run.origin.last_hash)
-            };
-            match Run::open(&path, cluster_id, log.get_generation())?.filter(is_in_log) {
-                Some(run) => candidates.push(run),
-                None if path.is_file() => fs::remove_file(path)?,
-                None => {}
+            let run =
+                Run::open(&path, log.get_generation())?.filter(|run| run.id.positions.end <= end_position);
+            let is_held =
+                |run: &Run| held_ranges.iter().any(|held| held.contains(&(run.id.positions.end - 1)));
+            match run {
+                Some(run) if !is_held(&run) && log.get_archive().is_some() => candidates.push((run, false)),
+                Some(run) if is_in_log(log, &run).unwrap_or(false) => candidates.push((run, true)),
+                _ if path.is_file() => fs::remove_file(path)?,
+                _ => {}
             }
         }
-        // The output of a merge sorts before its inputs.
-        candidates.sort_by_key(|run| (run.heights.start, Reverse(run.heights.end)));
-        let (mut runs, mut end_height) = (Vec::new(), 0);
-        for run in candidates {
-            if run.heights.start < end_height {
-                fs::remove_file(&run.path)?;
+        // The output of a merge sorts before its inputs, and an archived run before its file.
+        candidates.sort_by_key(|(run, _)| {
+            (run.id.positions.start, Reverse((run.id.positions.end, run.is_archived())))
+        });
+        let (mut runs, mut unconfirmed_runs, mut covered_position) = (Vec::new(), Vec::new(), 0);
+        for (run, is_confirmed) in candidates {
+            if run.id.positions.start < covered_position {
+                run.remove_file(directory)?;
             } else {
-                end_height = run.heights.end;
-                runs.push(Arc::new(run));
+                covered_position = run.id.positions.end;
+                if is_confirmed { &mut runs } else { &mut unconfirmed_runs }.push(Arc::new(run));
             }
         }
-        let tail = Buffer::new(end_height.max(log.get_head().height + 1));
-        let state = RwLock::new(State { runs, tail });
-        Ok(Self { log, directory: directory.into(), cluster_id, config, state })
+        Ok(Self {
+            directory: directory.into(),
+            config,
+            cache: Mutex::new(Cache::new(config.cache_bytes, usize::MAX)),
+            opening_position: end_position,
+            runs: RwLock::new(runs.into()),
+            change_lock: Mutex::default(),
+            unconfirmed_runs: Mutex::new(unconfirmed_runs),
+            requested_position: u64::MAX.into(),
+            written_runs: Mutex::default(),
+        })
     }
 
-    /// Indexes the newest blocks, then one run of older ones. Returns whether more work is waiting.
-    pub fn index_blocks(&self) -> Result<bool> {
-        self.extend_tail()?;
-        let Some(heights) = self.find_newest_gap() else { return Ok(false) };
-        let (mut buffer, generation) = (Buffer::new(heights.end), self.log.get_generation());
-        while buffer.heights.start > heights.start && !buffer.is_full(&self.config) {
-            buffer.heights.start -= 1;
-            let (hash, postings) = self.read_postings(buffer.heights.start)?;
-            buffer.last_hash.get_or_insert(hash);
-            buffer.postings.extend(postings);
+    pub(crate) fn get_runs(&self) -> Runs {
+        self.runs.read().clone()
+    }
+
+    /// Indexes the newest entries, then one run of older ones. Reads no archive. Returns whether more work is waiting.
+    pub fn index_entries(&self, log: &dyn FinalLog) -> Result<bool> {
+        let (held_ranges, end_position) = (log.list_held_ranges(), log.get_head().get_end_position());
+        let find_gap = || self.find_newest_gap(0..end_position, &held_ranges);
+        // Recent history is asked for most, so a backlog becomes a gap to fill later.
+        for _ in 0..2 {
+            let Some(gap) = find_gap() else { break };
+            self.index_gap(log, gap)?;
         }
-        if let Some(run) = self.write_run(buffer, generation)? {
-            self.state.write().insert_run(run);
+        self.merge_newest_runs()?;
+        Ok(find_gap().is_some())
+    }
+
+    /// Returns the parts of `positions` that no run covers, in ascending order.
+    pub fn list_gaps(&self, positions: Range<u64>) -> Vec<Range<u64>> {
+        let runs = self.get_runs();
+        let parts = divide_positions(&runs, positions).into_iter();
+        parts.filter_map(|(range, run)| run.is_none().then_some(range)).collect()
+    }
+
+    /// Returns the highest consecutive `positions` that lie in one of the ascending `ranges` and in no run.
+    pub(crate) fn find_newest_gap(&self, positions: Range<u64>, ranges: &[Range<u64>]) -> Option<Range<u64>> {
+        let gaps = self.list_gaps(positions);
+        gaps.iter().rev().find_map(|gap| ranges.iter().rev().find_map(|range| intersect_ranges(range, gap)))
+    }
+
+    /// Creates a run at the end of `gap`.
+    pub(crate) fn index_gap(&self, log: &dyn FinalLog, gap: Range<u64>) -> Result<()> {
+        let HistoryConfig { max_step_entries, whole_run_entries, .. } = self.config;
+        let boundary = (gap.end - 1) / whole_run_entries * whole_run_entries;
+        let positions = gap.start.max(boundary).max(gap.end.saturating_sub(max_step_entries))..gap.end;
+        let generation = log.get_generation();
+        let mut postings = Vec::with_capacity(2 * (positions.end - positions.start) as usize);
+        log.visit_entries(positions.clone(), &mut |position, entry| {
+            postings.extend(Posting::iter_postings(position, entry))
+        })?;
+        postings.sort_unstable_by_key(Posting::get_sort_key);
+        let origin =
+            RunOrigin { last_hash: log.read_header_at(positions.end - 1)?.compute_hash(), generation };
+        self.replace_runs(&[], self.write_run(positions, origin, postings.into_iter())?)
+    }
+
+    pub(crate) fn write_run(
+        &self,
+        positions: Range<u64>,
+        origin: RunOrigin,
+        postings: impl Iterator<Item = Posting>,
+    ) -> Result<PendingRun> {
+        let HistoryConfig { min_file_entries, whole_run_entries, .. } = self.config;
+        let is_file = positions.start < self.opening_position
+            || positions.end - positions.start >= min_file_entries.min(whole_run_entries);
+        PendingRun::write(is_file.then_some(&self.directory), positions, origin, postings)
+    }
+
+    /// Does nothing unless `inputs` are exactly the runs that overlap `output`, because another thread may have changed them.
+    pub(crate) fn replace_runs(&self, inputs: &[Arc<Run>], output: PendingRun) -> Result<()> {
+        let _guard = self.change_lock.lock();
+        let indexes = find_overlapping_runs(&self.get_runs(), &output.run.id.positions);
+        if !self.get_runs()[indexes.clone()].iter().map(Arc::as_ptr).eq(inputs.iter().map(Arc::as_ptr)) {
+            return Ok(());
         }
-        Ok(true)
+        let output = Arc::new(output.commit(&self.directory)?);
+        Arc::make_mut(&mut self.runs.write()).splice(indexes, [output]);
+        inputs.iter().try_for_each(|input| input.remove_file(&self.directory))
     }
 
-    /// Returns the number of final heights that are neither indexed nor pruned.
-    pub fn count_unindexed_blocks(&self) -> u64 {
-        let retained = self.log.get_pruned_height() + 1..self.log.get_head().height + 1;
-        let state = self.state.read();
-        let indexed = state.runs.iter().map(|run| &run.heights).chain([&state.tail.heights]);
-        let indexed = indexed.filter_map(|heights| intersect_ranges(heights, &retained));
-        retained.end.saturating_sub(retained.start)
-            - indexed.map(|range| range.end - range.start).sum::<u64>()
-    }
-
-    fn extend_tail(&self) -> Result<()> {
-        let first_height = self.state.read().tail.heights.end;
-        let end_height = self.log.get_head().height + 1;
-        // Recent history is asked for most, so a backlog or an unreadable block becomes a gap to fill later.
-        if end_height.saturating_sub(first_height) > self.config.max_buffered_blocks {
-            return self.restart_tail(end_height);
+    /// Adds a run that has its file already, or removes that file if other runs cover a part of it.
+    pub(crate) fn insert_run(&self, run: Arc<Run>) -> Result<()> {
+        let (_guard, runs) = (self.change_lock.lock(), self.get_runs());
+        let indexes = find_overlapping_runs(&runs, &run.id.positions);
+        if indexes.is_empty() {
+            Arc::make_mut(&mut self.runs.write()).insert(indexes.start, run);
+            return Ok(());
         }
-        for height in first_height..end_height {
-            let Ok((hash, postings)) = self.read_postings(height) else {
-                return self.restart_tail(end_height);
-            };
-            if self.state.read().tail.is_full(&self.config) {
-                self.restart_tail(height)?;
-            }
-            let tail = &mut self.state.write().tail;
-            tail.postings.extend(postings);
-            (tail.heights.end, tail.last_hash) = (height + 1, Some(hash));
-        }
-        Ok(())
+        run.remove_file(&self.directory)
     }
 
-    /// Turns the tail into a run, and begins an empty tail at `height`.
-    fn restart_tail(&self, height: u64) -> Result<()> {
-        let tail = self.state.read().tail.clone();
-        let run = self.write_run(tail, self.log.get_generation())?;
-        let mut state = self.state.write();
-        state.tail = Buffer::new(height);
-        if let Some(run) = run {
-            state.insert_run(run);
-        }
-        Ok(())
+    pub(crate) fn remove_run(&self, run: &Arc<Run>) -> Result<()> {
+        let _guard = self.change_lock.lock();
+        Arc::make_mut(&mut self.runs.write()).retain(|other| !Arc::ptr_eq(other, run));
+        run.remove_file(&self.directory)
     }
+}
 
-    /// Returns the highest consecutive heights below the tail that the log holds and no run covers.
-    fn find_newest_gap(&self) -> Option<Range<u64>> {
-        let held_ranges = self.log.list_held_ranges();
-        let retained = self.log.get_pruned_height() + 1..self.log.get_head().height + 1;
-        let state = self.state.read();
-        let gap_starts = state.runs.iter().rev().map(|run| run.heights.end).chain([0]);
-        let run_starts = state.runs.iter().rev().map(|run| run.heights.start);
-        let gaps = gap_starts.zip([state.tail.heights.start].into_iter().chain(run_starts));
-        gaps.filter_map(|(start, end)| intersect_ranges(&(start..end), &retained))
-            .find_map(|gap| held_ranges.iter().rev().find_map(|held| intersect_ranges(held, &gap)))
-    }
+pub(crate) fn is_in_log(log: &dyn FinalLog, run: &Run) -> Result<bool> {
+    Ok(log.read_header_at(run.id.positions.end - 1)?.compute_hash() == run.origin.last_hash)
+}
 
-    /// Also returns the block's hash.
-    fn read_postings(&self, height: u64) -> Result<(Hash, Vec<Posting>)> {
-        let block = self.log.read_block(height)?;
-        let mut accounts: Vec<u64> = block.iter_entries().flat_map(|entry| entry.iter_accounts()).collect();
-        accounts.sort_unstable();
-        accounts.dedup();
-        Ok((block.get_hash(), accounts.into_iter().map(|account| Posting { account, height }).collect()))
-    }
+fn find_overlapping_runs(runs: &[Arc<Run>], positions: &Range<u64>) -> Range<usize> {
+    runs.partition_point(|run| run.id.positions.end <= positions.start)
+        ..runs.partition_point(|run| run.id.positions.start < positions.end)
+}
 
-    /// Returns `None` if `buffer` has no heights.
-    fn write_run(&self, mut buffer: Buffer, generation: u64) -> Result<Option<Run>> {
-        let Some(last_hash) = buffer.last_hash else { return Ok(None) };
-        let origin = RunOrigin { last_hash, generation };
-        buffer.postings.sort_unstable();
-        PendingRun::write(
-            &self.directory,
-            self.cluster_id,
-            buffer.heights,
-            origin,
-            buffer.postings.into_iter(),
-        )?
-        .commit()
-        .map(Some)
+/// Divides all of `positions` among `runs` and the gaps between them, in ascending order.
+pub(crate) fn divide_positions(runs: &[Arc<Run>], positions: Range<u64>) -> Vec<(Range<u64>, Option<&Run>)> {
+    let (mut parts, mut next_position) = (Vec::new(), positions.start);
+    for run in runs.get(find_overlapping_runs(runs, &positions)).unwrap_or_default() {
+        let Some(range) = intersect_ranges(&run.id.positions, &positions) else { continue };
+        parts.push((std::mem::replace(&mut next_position, range.end)..range.start, None));
+        parts.push((range, Some(&**run)));
     }
+    parts.push((next_position..positions.end, None));
+    parts.retain(|(range, _)| !range.is_empty());
+    parts
 }
 
 /// Returns `None` if the intersection is empty.

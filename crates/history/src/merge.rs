@@ -1,75 +1,89 @@
-//! Keeps the number of runs logarithmic, and removes those that are pruned, damaged or of replaced blocks.
+//! Keeps the number of runs logarithmic, and removes those that are discarded, damaged or of replaced blocks.
 
-use std::fs;
 use std::sync::Arc;
 
 use itertools::Itertools;
 
+use crate::FinalLog;
 use crate::error::Result;
 use crate::index::HistoryIndex;
-use crate::page::PAGE_BYTES;
-use crate::run::{PendingRun, Run, RunOrigin};
+use crate::run::Run;
 
-const MERGE_WIDTH: usize = 8;
-/// A merge's output is at least this many times its largest input, which bounds how often a posting is rewritten.
-const MIN_GROWTH_FACTOR: u64 = 4;
+const MAX_INPUT_COUNT: usize = 64;
+/// A merge's output is more than this many times its largest input. A query searches each run, and a higher factor would
+/// leave more of them. A lower one would rewrite each posting more often.
+const MIN_GROWTH_FACTOR: u64 = 3;
+
+/// Returns the index of the first of the newest runs that are all in memory.
+fn find_memory_suffix(runs: &[Arc<Run>]) -> usize {
+    runs.iter().rposition(|run| !run.is_in_memory()).map_or(0, |index| index + 1)
+}
 
 impl HistoryIndex {
-    /// Removes obsolete runs and performs at most one merge. Returns whether it merged.
-    pub fn maintain_runs(&self) -> Result<bool> {
-        let pruned_height = self.log.get_pruned_height();
-        let runs = self.state.read().runs.clone();
-        let generation = self.log.get_generation();
-        let is_invalid = |run: &Run| run.is_damaged() || run.origin.generation != generation;
-        for run in runs.iter().filter(|run| is_invalid(run) || run.heights.end <= pruned_height + 1) {
-            // The file goes first, because a rebuilt run may get the same name.
-            remove_run_file(run)?;
-            self.state.write().runs.retain(|other| !Arc::ptr_eq(other, run));
-        }
-        // A run that retention has reached is not merged, or it would never expire.
-        let is_mergeable = |run: &Run| run.heights.start > pruned_height && !is_invalid(run);
-        let candidates =
-            runs.windows(MERGE_WIDTH).filter(|inputs| inputs.iter().all(|run| is_mergeable(run)));
-        let selected = candidates.filter_map(|inputs| Some((self.estimate_merge_pages(inputs)?, inputs)));
-        let Some((_, inputs)) = selected.min_by_key(|(page_count, _)| *page_count) else { return Ok(false) };
-        self.merge_runs(inputs)?;
-        Ok(true)
+    /// Removes obsolete runs and performs at most one merge. Reads no archive. Returns whether it merged.
+    pub fn maintain_runs(&self, log: &dyn FinalLog) -> Result<bool> {
+        let discarded_position = if log.get_archive().is_some() { 0 } else { log.get_pruned_position() };
+        let generation = log.get_generation();
+        let is_obsolete =
+            |run: &&Arc<Run>| !run.is_valid(generation) || run.id.positions.end <= discarded_position;
+        self.get_runs().iter().filter(is_obsolete).try_for_each(|run| self.remove_run(run))?;
+        let runs = self.get_runs();
+        // A run that is partly discarded is not merged, or it would never expire.
+        let first_index = runs.partition_point(|run| run.id.positions.start < discarded_position);
+        let runs = &runs[first_index..];
+        let inputs = self.select_inputs(runs, find_memory_suffix(runs));
+        inputs.map_or(Ok(false), |inputs| self.merge_runs(inputs).map(|()| true))
     }
 
-    /// Returns `None` if `inputs` should not be merged.
-    fn estimate_merge_pages(&self, inputs: &[Arc<Run>]) -> Option<u64> {
-        let page_counts = inputs.iter().map(|run| run.page_count.max(1));
-        let (total_pages, max_pages) = (page_counts.clone().sum::<u64>(), page_counts.max()?);
-        let is_consecutive = inputs.windows(2).all(|pair| pair[0].heights.end == pair[1].heights.start);
-        let fits = total_pages <= self.config.max_run_bytes / PAGE_BYTES as u64;
-        (is_consecutive && fits && total_pages >= MIN_GROWTH_FACTOR * max_pages).then_some(total_pages)
+    /// Merges the newest runs while they are in memory. A long merge of files must not let them pile up.
+    pub(crate) fn merge_newest_runs(&self) -> Result<()> {
+        loop {
+            let runs = self.get_runs();
+            let runs = &runs[find_memory_suffix(&runs)..];
+            let Some(inputs) = self.select_inputs(runs, runs.len()) else { return Ok(()) };
+            self.merge_runs(inputs)?;
+        }
+    }
+
+    /// Returns the adjacent `runs` that are worth merging and cost least. They begin with one of the first `start_count`.
+    fn select_inputs<'a>(&self, runs: &'a [Arc<Run>], start_count: usize) -> Option<&'a [Arc<Run>]> {
+        let select_prefix = |runs: &'a [Arc<Run>]| {
+            let (mut total, mut largest) = (0, 0);
+            for (index, run) in runs.iter().enumerate().take(MAX_INPUT_COUNT) {
+                let start = run.id.positions.start;
+                let continues_previous = || {
+                    start == runs[index - 1].id.positions.end
+                        && run.origin.generation == runs[0].origin.generation
+                        && !start.is_multiple_of(self.config.whole_run_entries)
+                };
+                if run.is_archived() || (index > 0 && !continues_previous()) {
+                    break;
+                }
+                (total, largest) = (total + run.count_entries(), largest.max(run.count_entries()));
+                if total > MIN_GROWTH_FACTOR * largest
+                    || (index > 0 && total == self.config.whole_run_entries)
+                {
+                    return Some((total, &runs[..=index]));
+                }
+            }
+            None
+        };
+        let candidates = (0..start_count).filter_map(|start| select_prefix(&runs[start..]));
+        candidates.min_by_key(|(total, _)| *total).map(|(_, inputs)| inputs)
     }
 
     fn merge_runs(&self, inputs: &[Arc<Run>]) -> Result<()> {
-        let heights = inputs[0].heights.start..inputs[inputs.len() - 1].heights.end;
-        let origin = RunOrigin { last_hash: inputs[inputs.len() - 1].origin.last_hash, ..inputs[0].origin };
-        // An error sorts first, so it ends the merge at once.
+        let last = &inputs[inputs.len() - 1];
+        let error = std::cell::Cell::new(None);
         let postings = inputs
             .iter()
-            .map(|run| run.iter_postings(0))
-            .kmerge_by(|first, second| first.as_ref().ok() < second.as_ref().ok());
-        let output = postings.process_results(|postings| {
-            PendingRun::write(&self.directory, self.cluster_id, heights.clone(), origin, postings)
-        })??;
-        let output = output.commit()?;
-
-        let mut state = self.state.write();
-        let index = state.runs.partition_point(|run| run.heights.start < heights.start);
-        state.runs.splice(index..index + inputs.len(), [Arc::new(output)]);
-        drop(state);
-        inputs.iter().try_for_each(|run| remove_run_file(run))
-    }
-}
-
-/// Queries that are reading `run` keep its open file.
-fn remove_run_file(run: &Run) -> Result<()> {
-    match fs::remove_file(&run.path) {
-        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(()),
+            .map(|run| {
+                run.iter_pages().map_while(|page| page.map_err(|cause| error.set(Some(cause))).ok()).flatten()
+            })
+            .kmerge_by(|first, second| first.get_sort_key() < second.get_sort_key());
+        let output =
+            self.write_run(inputs[0].id.positions.start..last.id.positions.end, last.origin, postings)?;
+        // An input that failed has ended early.
+        error.take().map_or_else(|| self.replace_runs(inputs, output), Err)
     }
 }

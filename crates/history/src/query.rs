@@ -1,131 +1,305 @@
-//! Reads one page of an account's history. A page is complete up to its end, or the read fails.
+//! Reads a page of an account's history, or a past balance. A page is complete up to its end, or the read fails.
 
-use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering;
 
+use attestlog_types::history::{HistoryOrder, HistoryPage, HistoryQuery, MAX_PAGE_ENTRIES, PastBalance};
 use attestlog_types::wire::LoggedEntry;
-use attestlog_types::{Block, Header};
+use attestlog_types::{Account, Header};
 
+use crate::FinalLog;
 use crate::error::{HistoryError, Result};
-use crate::index::{HistoryIndex, intersect_ranges};
-use crate::run::Run;
-
-const MAX_PAGE_ENTRIES: usize = 10_000;
-
-#[derive(Clone, Debug)]
-pub struct HistoryQuery {
-    pub account: u64,
-    /// Selects blocks by timestamp.
-    pub times_us: Range<u64>,
-    pub from_position: u64,
-    pub limit: usize,
-}
-
-#[derive(Debug)]
-pub struct HistoryPage {
-    /// The final height at which the page was read.
-    pub height: u64,
-    pub entries: Vec<LoggedEntry>,
-    /// `None` on the last page. A page with a next one may hold fewer than `limit` entries.
-    pub next_position: Option<u64>,
-}
-
-/// What tells which blocks of a range name the account.
-enum Source {
-    Run(Arc<Run>),
-    /// The account's heights in the tail.
-    Tail(Vec<u64>),
-    Unindexed,
-}
+use crate::index::{HistoryIndex, Runs, divide_positions, intersect_ranges};
+use crate::posting::{Change, Posting, compute_fingerprint};
+use crate::run::{Run, RunSearch};
 
 impl HistoryIndex {
-    pub fn read_page(&self, query: &HistoryQuery) -> Result<HistoryPage> {
-        let head = self.log.get_head();
-        let limit = query.limit.clamp(1, MAX_PAGE_ENTRIES);
-        let mut page = HistoryPage { height: head.height, entries: Vec::new(), next_position: None };
-        let (mut block_budget, mut scan_budget) =
-            (self.config.max_page_blocks, self.config.max_scanned_blocks);
-        for (range, source) in self.list_sources(query.account, self.resolve_heights(query, &head)?) {
-            let heights: Box<dyn Iterator<Item = Result<u64>>> = match &source {
-                Source::Run(run) => Box::new(run.find_heights(query.account, range)?),
-                Source::Tail(heights) => Box::new(heights.iter().copied().map(Ok)),
-                Source::Unindexed => {
-                    let error =
-                        HistoryError::NotIndexed { first_height: range.start, last_height: range.end - 1 };
-                    scan_budget = scan_budget.checked_sub(range.end - range.start).ok_or(error)?;
-                    Box::new(range.map(Ok))
+    pub fn read_page(&self, log: &dyn FinalLog, query: &HistoryQuery) -> Result<HistoryPage> {
+        let reader = AccountReader::new(self, log, query.account)?;
+        let positions = reader.resolve_positions(query)?;
+        let mut page = PageBuilder::new(query, log, self.config.max_searched_entries);
+        let mut start_balance = Some(0);
+        if !positions.is_empty() {
+            let start = if query.order == HistoryOrder::Ascending { positions.start } else { positions.end };
+            match reader.visit_postings(positions, query.order, &mut |posting| page.add_posting(posting)) {
+                // The page is full, and only the search for a further entry has failed.
+                Err(_) if query.order == HistoryOrder::Descending && page.is_full() => {
+                    page.end_before_next_entry()
                 }
+                result => drop(result?),
+            }
+            page.read_candidates()?;
+            // Only entries have balances.
+            start_balance = match page.entries.is_empty() {
+                true => Some(0),
+                false => match reader.sum_changes_from(start) {
+                    Ok(later_change) => Some(reader.get_balance() - later_change.amount),
+                    Err(HistoryError::Pruned { .. }) => None,
+                    Err(error) => return Err(error),
+                },
             };
-            for height in heights {
-                let block = self.log.read_block(height?)?;
-                let mut entries = select_entries(&block, query).peekable();
-                if entries.peek().is_some() && block_budget > 0 {
-                    block_budget -= 1;
-                    page.entries.extend(entries.by_ref().take(limit - page.entries.len()));
+        }
+        Ok(page.finish_page(reader.head.height, start_balance))
+    }
+
+    /// Also returns the final height at which it was read.
+    pub fn read_balance(&self, log: &dyn FinalLog, account: u64, time_us: u64) -> Result<(u64, PastBalance)> {
+        let reader = AccountReader::new(self, log, account)?;
+        if time_us >= reader.head.timestamp_us {
+            return Err(HistoryError::NotFinal { final_height: reader.head.height });
+        }
+        let header = log.find_header_by_time(time_us)?.ok_or(HistoryError::BeforeGenesis)?;
+        let later_change = reader.sum_changes_from(header.get_end_position())?;
+        let account = reader.account.filter(|_| !later_change.opens_account);
+        let balance = account.map(|account| (account.balance - later_change.amount, account.currency));
+        Ok((
+            reader.head.height,
+            PastBalance { height: header.height, timestamp_us: header.timestamp_us, balance },
+        ))
+    }
+}
+
+type Visitor<'a> = dyn FnMut(Posting) -> Result<ControlFlow<()>> + 'a;
+
+/// One account's postings up to one head.
+struct AccountReader<'a> {
+    index: &'a HistoryIndex,
+    log: &'a dyn FinalLog,
+    search: RunSearch<'a>,
+    runs: Runs,
+    generation: u64,
+    head: Header,
+    account: Option<Account>,
+}
+
+impl<'a> AccountReader<'a> {
+    fn new(index: &'a HistoryIndex, log: &'a dyn FinalLog, id: u64) -> Result<Self> {
+        let (head, account) = log.read_account(id)?;
+        let search = RunSearch { account: id, cache: &index.cache, archive: log.get_archive() };
+        Ok(Self {
+            index,
+            log,
+            search,
+            runs: index.get_runs(),
+            generation: log.get_generation(),
+            head,
+            account,
+        })
+    }
+
+    fn get_balance(&self) -> i128 {
+        self.account.map_or(0, |account| account.balance)
+    }
+
+    /// Returns the final positions that the query's times and position select.
+    fn resolve_positions(&self, query: &HistoryQuery) -> Result<Range<u64>> {
+        if query.from_us >= query.to_us {
+            return Ok(0..0);
+        }
+        let (start, end) = (self.find_position(query.from_us)?.start, self.find_position(query.to_us)?.end);
+        Ok(match query.order {
+            HistoryOrder::Ascending => start.max(query.from_position)..end,
+            HistoryOrder::Descending => start..end.min(query.from_position.saturating_add(1)),
+        })
+    }
+
+    /// Returns the bounds of the first position whose time is at least `time_us`. They differ only for a time in a lost
+    /// range, which the query's position may exclude.
+    fn find_position(&self, time_us: u64) -> Result<Range<u64>> {
+        let header = match time_us.checked_sub(1) {
+            None => None,
+            Some(_) if time_us > self.head.timestamp_us => Some(self.head),
+            Some(earlier_us) => match self.log.find_header_by_time(earlier_us) {
+                Err(error @ HistoryError::Pruned { .. }) => {
+                    let mut lost_ranges = self.log.list_lost_ranges()?.into_iter();
+                    return lost_ranges
+                        .find(|it| it.times_us.contains(&earlier_us))
+                        .map(|it| it.positions)
+                        .ok_or(error);
                 }
-                if let Some(first_excluded) = entries.next() {
-                    return Ok(HistoryPage { next_position: Some(first_excluded.position), ..page });
+                result => result?,
+            },
+        };
+        let position = header.map_or(0, |header| header.get_end_position());
+        Ok(position..position)
+    }
+
+    fn divide_positions(&self, positions: Range<u64>) -> Vec<(Range<u64>, Option<&Run>)> {
+        let mut parts = divide_positions(&self.runs, positions);
+        parts.iter_mut().for_each(|(_, run)| *run = run.filter(|run| run.is_valid(self.generation)));
+        parts
+    }
+
+    /// Returns the account's postings at `positions`, which no run covers.
+    fn scan_postings(&self, positions: Range<u64>) -> Result<Vec<Posting>> {
+        if positions.end - positions.start > self.index.config.max_scanned_entries {
+            let lost_ranges = self.log.list_lost_ranges()?;
+            let lost =
+                lost_ranges.iter().rfind(|lost| intersect_ranges(&lost.positions, &positions).is_some());
+            // The entries above a lost range can still be indexed, and may be all that a retry needs.
+            let start = lost.map_or(positions.start, |lost| lost.positions.end);
+            self.index.requested_position.fetch_min(start, Ordering::Relaxed);
+            let error = HistoryError::NotIndexed { first_position: start, last_position: positions.end - 1 };
+            return Err(lost.filter(|_| start >= positions.end).map_or(error, HistoryError::from));
+        }
+        let (account, mut postings) = (self.search.account, Vec::new());
+        self.log.visit_entries(positions, &mut |position, entry| {
+            if entry.iter_accounts().any(|named| named == account) {
+                postings.push(Posting::new(account, position, entry));
+            }
+        })?;
+        Ok(postings)
+    }
+
+    /// Sums the postings from `position` to the head.
+    fn sum_changes_from(&self, position: u64) -> Result<Change> {
+        let mut sum = Change::default();
+        for (positions, run) in self.divide_positions(position..self.head.get_end_position()) {
+            sum = match run {
+                Some(run) => sum + self.search.sum_changes(run, &positions)?,
+                None => self.scan_postings(positions)?.iter().fold(sum, |sum, it| sum + it.get_change()),
+            };
+        }
+        Ok(sum)
+    }
+
+    fn visit_postings(
+        &self,
+        positions: Range<u64>,
+        order: HistoryOrder,
+        visit: &mut Visitor,
+    ) -> Result<ControlFlow<()>> {
+        let mut parts = self.divide_positions(positions);
+        if order == HistoryOrder::Descending {
+            parts.reverse();
+        }
+        for (mut remaining, run) in parts {
+            while !remaining.is_empty() {
+                for posting in self.take_postings(run, &mut remaining, order)? {
+                    if visit(posting)?.is_break() {
+                        return Ok(ControlFlow::Break(()));
+                    }
                 }
             }
         }
-        Ok(page)
+        Ok(ControlFlow::Continue(()))
     }
 
-    /// Returns the final heights that the query's times and position select.
-    fn resolve_heights(&self, query: &HistoryQuery, head: &Header) -> Result<Range<u64>> {
-        let pruned_height = self.log.get_pruned_height();
-        if query.times_us.is_empty() || query.from_position >= head.get_end_position() {
-            return Ok(0..0);
-        }
-        // Either bound may lie in the pruned period, if the other one excludes it.
-        let oldest = (pruned_height > 0).then(|| self.log.read_header(pruned_height + 1)).transpose()?;
-        let is_time_pruned = |time_us| oldest.is_some_and(|oldest| time_us <= oldest.timestamp_us);
-        let is_position_pruned = oldest.is_some_and(|oldest| query.from_position < oldest.first_position);
-        if let Some(oldest) = oldest.filter(|_| is_time_pruned(query.times_us.start) && is_position_pruned) {
-            let start_time = SystemTime::UNIX_EPOCH + Duration::from_micros(oldest.timestamp_us);
-            return Err(HistoryError::Pruned { start_time: humantime::format_rfc3339_micros(start_time) });
-        }
-        let find_height = |time_us| match time_us {
-            _ if time_us > head.timestamp_us => Ok(head.height + 1),
-            _ if is_time_pruned(time_us) => Ok(pruned_height + 1),
-            _ => self.log.find_height_by_time(time_us),
+    /// Returns the first postings of `remaining` in `order`, and narrows it to the positions that may have further ones.
+    fn take_postings(
+        &self,
+        run: Option<&Run>,
+        remaining: &mut Range<u64>,
+        order: HistoryOrder,
+    ) -> Result<Vec<Posting>> {
+        let positions = std::mem::take(remaining);
+        let mut postings = match (run, order) {
+            (None, _) => self.scan_postings(positions.clone())?,
+            (Some(run), HistoryOrder::Ascending) => {
+                let page = self.search.read_page(run, positions.start + 1)?;
+                *remaining = page.next_position.unwrap_or(positions.end)..positions.end;
+                page.postings
+            }
+            (Some(run), HistoryOrder::Descending) => {
+                let page = self.search.read_page(run, positions.end)?;
+                let first_position = page.postings.first().map(Posting::get_position);
+                let end = first_position.filter(|it| page.may_follow_postings && *it < positions.end);
+                *remaining = positions.start..end.unwrap_or(positions.start);
+                page.postings
+            }
         };
-        let first_height = match query.from_position {
-            position if position == 0 || is_position_pruned => pruned_height + 1,
-            position => self.log.find_height_by_position(position)?,
-        };
-        Ok(first_height.max(find_height(query.times_us.start)?)..find_height(query.times_us.end)?)
-    }
-
-    /// Divides all of `heights` among the sources, in ascending order.
-    fn list_sources(&self, account: u64, heights: Range<u64>) -> Vec<(Range<u64>, Source)> {
-        let (generation, state) = (self.log.get_generation(), self.state.read());
-        let runs =
-            state.runs.iter().filter(|run| run.origin.generation == generation).filter_map(|run| {
-                Some((intersect_ranges(&run.heights, &heights)?, Source::Run(run.clone())))
-            });
-        let tail = intersect_ranges(&state.tail.heights, &heights).map(|range| {
-            let postings = state.tail.postings.iter().filter(|posting| posting.account == account);
-            let heights =
-                postings.map(|posting| posting.height).filter(|height| range.contains(height)).collect();
-            (range, Source::Tail(heights))
-        });
-        let (mut sources, mut next_height) = (Vec::new(), heights.start);
-        for (range, source) in runs.chain(tail) {
-            sources.push((next_height..range.start, Source::Unindexed));
-            next_height = range.end;
-            sources.push((range, source));
+        postings.retain(|posting| positions.contains(&posting.get_position()));
+        if order == HistoryOrder::Descending {
+            postings.reverse();
         }
-        sources.push((next_height..heights.end, Source::Unindexed));
-        sources.retain(|(range, _)| !range.is_empty());
-        sources
+        Ok(postings)
     }
 }
 
-fn select_entries<'a>(block: &'a Block, query: &'a HistoryQuery) -> impl Iterator<Item = LoggedEntry> + 'a {
-    block.iter_logged_entries().filter(|logged| {
-        logged.position >= query.from_position
-            && logged.entry.iter_accounts().any(|account| account == query.account)
-    })
+/// Collects a page from postings in the query's order. Where it ends depends only on the log, so that nodes agree.
+struct PageBuilder<'a> {
+    query: &'a HistoryQuery,
+    log: &'a dyn FinalLog,
+    limit: usize,
+    remaining_search_count: usize,
+    /// The balance after the postings so far, minus that before them in the query's order.
+    offset: i128,
+    /// The positions whose entries are not read yet, with the `offset` of the balance after each.
+    candidates: Vec<(u64, i128)>,
+    entries: Vec<(LoggedEntry, i128)>,
+    next_position: Option<u64>,
+}
+
+impl<'a> PageBuilder<'a> {
+    fn new(query: &'a HistoryQuery, log: &'a dyn FinalLog, remaining_search_count: usize) -> Self {
+        let limit = (query.limit as usize).clamp(1, MAX_PAGE_ENTRIES);
+        let (candidates, entries) = Default::default();
+        Self {
+            query,
+            log,
+            limit,
+            remaining_search_count,
+            offset: 0,
+            candidates,
+            entries,
+            next_position: None,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.entries.len() == self.limit
+    }
+
+    fn add_posting(&mut self, posting: Posting) -> Result<ControlFlow<()>> {
+        let is_ascending = self.query.order == HistoryOrder::Ascending;
+        let is_search_over = self.query.reference.is_some() && self.remaining_search_count == 0;
+        let is_candidate = self
+            .query
+            .reference
+            .is_none_or(|reference| compute_fingerprint(&reference) == posting.get_fingerprint());
+        if is_search_over || (self.is_full() && is_candidate) {
+            self.next_position = Some(posting.get_position());
+            if self.is_full() && !is_ascending {
+                self.end_before_next_entry();
+            }
+            return Ok(ControlFlow::Break(()));
+        }
+        self.remaining_search_count = self.remaining_search_count.saturating_sub(1);
+        let (previous_offset, amount) = (self.offset, posting.get_change().amount);
+        self.offset += if is_ascending { amount } else { -amount };
+        if is_candidate {
+            self.candidates
+                .push((posting.get_position(), if is_ascending { self.offset } else { previous_offset }));
+            if self.entries.len() + self.candidates.len() == self.limit {
+                self.read_candidates()?;
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// For a full descending page, whose next entry may be in blocks that only some nodes hold.
+    fn end_before_next_entry(&mut self) {
+        self.next_position = self.entries.last().and_then(|(last, _)| last.position.checked_sub(1));
+    }
+
+    fn read_candidates(&mut self) -> Result<()> {
+        let (mut candidates, first_index) = (std::mem::take(&mut self.candidates), self.entries.len());
+        candidates.sort_unstable();
+        let entries =
+            self.log.read_entries(&Vec::from_iter(candidates.iter().map(|(position, _)| *position)))?;
+        let entries = entries.into_iter().zip(candidates).map(|(logged, (_, offset))| (logged, offset));
+        self.entries.extend(entries.filter(|(logged, _)| self.query.selects_entry(logged)));
+        if self.query.order == HistoryOrder::Descending {
+            self.entries[first_index..].reverse();
+        }
+        Ok(())
+    }
+
+    /// `start_balance` is that where the query's positions begin, in its order.
+    fn finish_page(self, height: u64, start_balance: Option<i128>) -> HistoryPage {
+        let balances =
+            start_balance.map(|start| self.entries.iter().map(|(_, offset)| start + offset).collect());
+        let entries = self.entries.into_iter().map(|(logged, _)| logged).collect();
+        HistoryPage { height, entries, balances, next_position: self.next_position }
+    }
 }

@@ -1,23 +1,26 @@
 //! Runs the account history index over the published chain.
 
-use std::ops::Range;
+mod published_log;
+
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use attestlog_api::scheduling::lower_thread_priority;
-use attestlog_history::{FinalLog, HistoryConfig, HistoryError, HistoryIndex, HistoryQuery, Result};
-use attestlog_replica::Replica;
-use attestlog_storage::StorageError;
+use attestlog_history::{HistoryConfig, HistoryError, HistoryIndex, Result};
+use attestlog_types::Role;
+use attestlog_types::history::{HistoryPage, HistoryQuery};
 use attestlog_types::wire::{Answer, QueryError, QueryReply};
-use attestlog_types::{Block, Header, Role};
 
+pub use self::published_log::PublishedLog;
 use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "history";
 const IDLE_DELAY: Duration = Duration::from_millis(100);
-/// Ten times the customer's peak. At 1,300,000 entries/s, indexing took half of one of a verifier's four cores.
-const MAX_INDEXED_ENTRIES_PER_SECOND: f64 = 250_000.0;
+/// Above this rate a verifier's processor time sets the latency of payments.
+const MAX_INDEXED_ENTRIES_PER_SECOND: f64 = 100_000.0;
+/// Blocks become final in bursts, so a shorter window would sometimes see none.
+const GROWTH_WINDOW: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns `None` on a sequencer, whose cores limit the rate of payments.
@@ -26,45 +29,52 @@ pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryI
     if replica.role == Role::Sequencer {
         return Ok(None);
     }
-    let index = Arc::new(HistoryIndex::open(
-        Arc::new(PublishedLog(replica.clone())),
-        &shared.data_directory.join(DIRECTORY_NAME),
-        replica.genesis.get_cluster_id(),
-        HistoryConfig::default(),
-    )?);
+    let directory = shared.data_directory.join(DIRECTORY_NAME);
+    let index =
+        Arc::new(HistoryIndex::open(&PublishedLog::new(shared), &directory, HistoryConfig::default())?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
         let read_position = || shared.replica.chain.get_head().get_end_position();
-        let mut meter = GrowthMeter { start_position: read_position(), start_time: Instant::now() };
+        let mut meter = GrowthMeter::new(read_position(), Instant::now());
         repeat_step(shared, "indexing the account history", || {
             let must_wait = shared.replica.role == Role::Verifier
                 && meter.record_position(read_position(), Instant::now());
-            let result = if must_wait { Ok(false) } else { indexer.index_blocks() };
-            shared.metrics.history_unindexed_blocks.set(indexer.count_unindexed_blocks() as i64);
+            let log = PublishedLog::new(shared);
+            let result = if must_wait { Ok(false) } else { indexer.index_entries(&log) };
+            shared.metrics.history_unindexed_blocks.set(log.count_unindexed_blocks(&indexer) as i64);
             result
         })
     })?;
     shared.spawn_thread("history-merge", move |shared| {
-        repeat_step(shared, "merging the account history", || merger.maintain_runs())
+        repeat_step(shared, "merging the account history", || {
+            merger.maintain_runs(&PublishedLog::new(shared))
+        })
     })?;
     Ok(Some(index))
 }
 
-/// Measures the growth of the log over at least `IDLE_DELAY`. A single step can be too short to see a block.
+/// Measures the growth of the log in consecutive windows.
 struct GrowthMeter {
     start_position: u64,
     start_time: Instant,
+    was_fast: bool,
 }
 
 impl GrowthMeter {
-    /// Returns whether the log has grown so fast that a verifier's indexing has to wait.
+    fn new(start_position: u64, start_time: Instant) -> Self {
+        Self { start_position, start_time, was_fast: false }
+    }
+
+    /// Returns whether the log has grown so fast, in this window or the last, that a verifier's indexing has to wait.
     fn record_position(&mut self, end_position: u64, now: Instant) -> bool {
         let (entry_count, elapsed) =
             (end_position.saturating_sub(self.start_position), now - self.start_time);
-        if elapsed >= IDLE_DELAY {
-            *self = Self { start_position: end_position, start_time: now };
+        let is_fast =
+            entry_count as f64 / elapsed.max(GROWTH_WINDOW).as_secs_f64() > MAX_INDEXED_ENTRIES_PER_SECOND;
+        if elapsed >= GROWTH_WINDOW {
+            *self = Self { was_fast: is_fast, ..Self::new(end_position, now) };
         }
-        entry_count as f64 / elapsed.max(IDLE_DELAY).as_secs_f64() > MAX_INDEXED_ENTRIES_PER_SECOND
+        is_fast || self.was_fast
     }
 }
 
@@ -83,62 +93,28 @@ fn repeat_step(shared: &Shared, task: &'static str, mut run_step: impl FnMut() -
     }
 }
 
-pub fn read_history(
+type QueryResult = std::result::Result<QueryReply, QueryError>;
+
+pub fn read_history(index: &HistoryIndex, log: &PublishedLog, query: &HistoryQuery) -> QueryResult {
+    index.read_page(log, query).map(HistoryPage::into_reply).map_err(convert_error)
+}
+
+pub fn read_past_balance(
     index: &HistoryIndex,
-    query: &HistoryQuery,
-) -> std::result::Result<QueryReply, QueryError> {
-    let page = index.read_page(query).map_err(|error| match error {
+    log: &PublishedLog,
+    account: u64,
+    time_us: u64,
+) -> QueryResult {
+    let (height, balance) = index.read_balance(log, account, time_us).map_err(convert_error)?;
+    Ok(QueryReply { height, answer: Answer::PastBalance(balance) })
+}
+
+fn convert_error(error: HistoryError) -> QueryError {
+    match error {
         HistoryError::Pruned { .. } => QueryError::Pruned(error.to_string()),
+        HistoryError::NotFinal { .. } => QueryError::NotFound(error.to_string()),
+        HistoryError::BeforeGenesis => QueryError::Invalid(error.to_string()),
         _ => QueryError::Unavailable(error.to_string()),
-    })?;
-    let answer = Answer::AccountHistory { entries: page.entries, next_position: page.next_position };
-    Ok(QueryReply { height: page.height, answer })
-}
-
-struct PublishedLog(Arc<Replica>);
-
-fn convert_error(error: StorageError) -> HistoryError {
-    HistoryError::Log(error.to_string())
-}
-
-impl FinalLog for PublishedLog {
-    fn get_head(&self) -> Header {
-        self.0.chain.get_head()
-    }
-
-    fn list_held_ranges(&self) -> Vec<Range<u64>> {
-        let ranges = self.0.chain.get_reader().get_ranges();
-        ranges.iter().map(|range| range.first_height..range.last_height + 1).collect()
-    }
-
-    fn get_pruned_height(&self) -> u64 {
-        self.0.chain.get_reader().get_pruned_height()
-    }
-
-    fn read_block(&self, height: u64) -> Result<Arc<Block>> {
-        self.0.chain.read_block(height).map_err(convert_error)
-    }
-
-    fn read_header(&self, height: u64) -> Result<Header> {
-        self.0.chain.read_header(height).map_err(convert_error)
-    }
-
-    fn get_generation(&self) -> u64 {
-        self.0.chain.get_reader().get_replaced_segment_count()
-    }
-
-    fn find_height_by_time(&self, time_us: u64) -> Result<u64> {
-        if time_us <= self.0.genesis.timestamp_us {
-            return Ok(1);
-        }
-        let earlier_height = self.0.chain.find_height_by_time(time_us - 1).map_err(convert_error)?;
-        let height = earlier_height.map(|earlier_height| earlier_height + 1);
-        height.ok_or_else(|| HistoryError::Log(format!("this node does not hold time {time_us} us")))
-    }
-
-    fn find_height_by_position(&self, position: u64) -> Result<u64> {
-        let height = self.0.chain.find_height_by_position(position).map_err(convert_error)?;
-        height.ok_or_else(|| HistoryError::Log(format!("this node does not hold position {position}")))
     }
 }
 
@@ -147,13 +123,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn short_steps_see_a_fast_log() {
-        for (entries_per_ms, expected) in [(200, false), (1000, true)] {
+    fn indexing_waits_at_every_step_while_a_log_grows_fast_in_bursts() {
+        for (burst_entries, expected) in [(20_000, false), (40_000, true)] {
             let start_time = Instant::now();
-            let mut meter = GrowthMeter { start_position: 0, start_time };
-            let record_step =
-                |ms| meter.record_position(ms * entries_per_ms, start_time + Duration::from_millis(ms));
-            assert_eq!((1..300).any(record_step), expected);
+            let mut meter = GrowthMeter::new(0, start_time);
+            for ms in 1..5_000 {
+                let must_wait =
+                    meter.record_position(ms / 300 * burst_entries, start_time + Duration::from_millis(ms));
+                assert!(ms < 1_000 || must_wait == expected, "{burst_entries} entries a burst, at {ms} ms");
+            }
         }
     }
 }

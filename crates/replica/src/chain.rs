@@ -1,10 +1,12 @@
 //! The published chain: the newest final blocks in memory, over the log on disk.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_storage::{Cache, LogReader, StorageError};
-use attestlog_types::{Block, BlockReceipt, Certificate, FinalityProof, Header, ReceiptIndex};
+use attestlog_types::wire::LoggedEntry;
+use attestlog_types::{Block, BlockReceipt, Certificate, Entry, FinalityProof, Header, ReceiptIndex};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
@@ -37,6 +39,19 @@ impl Recent {
 
     fn find_block(&self, height: u64) -> Option<&Arc<Block>> {
         self.find_index(height).map(|index| &self.blocks[index].block)
+    }
+
+    /// `position` is final.
+    fn find_block_at(&self, position: u64) -> Option<&Arc<Block>> {
+        let count =
+            self.blocks.partition_point(|recent| recent.block.get_header().first_position <= position);
+        Some(&self.blocks[count.checked_sub(1)?].block)
+    }
+
+    fn get_first_position(&self) -> u64 {
+        self.blocks
+            .front()
+            .map_or(self.head.get_end_position(), |oldest| oldest.block.get_header().first_position)
     }
 
     fn prove_head(&self) -> FinalityProof {
@@ -226,15 +241,48 @@ impl FinalChain {
         proof.map_or_else(|| self.reader.read_finality_proof(height), Ok)
     }
 
+    /// Returns the entries at the ascending, final `positions`.
+    pub fn read_entries(&self, positions: &[u64]) -> Result<Vec<LoggedEntry>, StorageError> {
+        let (recent, mut entries) = (self.recent.read(), Vec::with_capacity(positions.len()));
+        let (older, newer) =
+            positions.split_at(positions.partition_point(|it| *it < recent.get_first_position()));
+        let blocks =
+            Vec::from_iter(newer.iter().filter_map(|position| recent.find_block_at(*position).cloned()));
+        drop(recent);
+        self.reader.read_entries(older, &mut entries)?;
+        entries.extend(blocks.iter().zip(newer).map(|(block, position)| block.get_logged_entry(*position)));
+        Ok(entries)
+    }
+
+    /// Passes the position and the entry of each of the final `positions` to `visit`, in order.
+    pub fn visit_entries(
+        &self,
+        mut positions: Range<u64>,
+        visit: &mut dyn FnMut(u64, &Entry),
+    ) -> Result<(), StorageError> {
+        while !positions.is_empty() {
+            let recent = self.recent.read();
+            let (block, first_recent_position) =
+                (recent.find_block_at(positions.start).cloned(), recent.get_first_position());
+            drop(recent);
+            positions.start = match block {
+                Some(block) => block.visit_entries(positions.clone(), visit),
+                None => {
+                    let end_position = positions.end.min(first_recent_position);
+                    self.reader.visit_entries(positions.start..end_position, visit).map(|()| end_position)?
+                }
+            };
+        }
+        Ok(())
+    }
+
     /// Returns the height of the block that holds `position`.
     pub fn find_height_by_position(&self, position: u64) -> Result<Option<u64>, StorageError> {
         let recent = self.recent.read();
         if position >= recent.head.get_end_position() {
             return Ok(None);
         }
-        let count =
-            recent.blocks.partition_point(|recent| recent.block.get_header().first_position <= position);
-        let height = count.checked_sub(1).map(|index| recent.blocks[index].block.get_height());
+        let height = recent.find_block_at(position).map(|block| block.get_height());
         drop(recent);
         height.map_or_else(|| self.reader.find_height_by_position(position), |height| Ok(Some(height)))
     }

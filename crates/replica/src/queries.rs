@@ -11,7 +11,7 @@ use attestlog_types::header_confirmation::HeaderConfirmation;
 use attestlog_types::holdings::has_overlap;
 use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
-use attestlog_types::{Certificate, FinalityProof, Hash, Header, HeightSet, NodeIndex, Phase, Vote};
+use attestlog_types::{Account, Certificate, FinalityProof, Hash, Header, HeightSet, NodeIndex, Phase, Vote};
 
 use crate::Replica;
 
@@ -34,7 +34,7 @@ pub enum Requester {
 
 impl Replica {
     /// Answers at the current head, without waiting. The caller checks that the node is ready.
-    /// `now_us` is monotonic. `Status`, `Reports` and `AccountHistory` are the driver's to answer.
+    /// `now_us` is monotonic. `Status`, `Reports` and the queries of an account's past are the driver's to answer.
     pub fn answer_query(&self, query: &Query, now_us: u64) -> Result<QueryReply, QueryError> {
         self.answer_query_from(Requester::Client, query, now_us)
     }
@@ -95,7 +95,7 @@ impl Replica {
                 })?;
                 (head, Answer::StateChunk(chunk.encode()))
             }
-            Query::AccountHistory { .. } => {
+            Query::AccountHistory(_) | Query::PastBalance { .. } => {
                 return Err(QueryError::Unavailable("a sequencer keeps no account histories".into()));
             }
             Query::EpochProofs { from_epoch } => {
@@ -171,6 +171,11 @@ impl Replica {
         self.is_state_damaged.store(true, Ordering::Relaxed);
     }
 
+    /// Returns the head, and the account there.
+    pub fn read_head_account(&self, id: u64) -> Result<(Header, Option<Account>), QueryError> {
+        self.read_ledger(|ledger, head| ledger.read_account(id, head.height))
+    }
+
     fn read_account(&self, id: u64, with_proof: bool) -> Result<(Header, Answer), QueryError> {
         let (head, (account, path, terms_proof)) = self.read_ledger(|ledger, head| {
             let account = ledger.read_account_state(id, head.height)?;
@@ -218,8 +223,7 @@ impl Replica {
     }
 
     fn deny_account(&self, request: &DenialRequest) -> Result<(Header, Answer), QueryError> {
-        let (head, account) =
-            self.read_ledger(|ledger, head| ledger.read_account(request.account, head.height))?;
+        let (head, account) = self.read_head_account(request.account)?;
         let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
         let denial = (account.is_none() && committee.is_verifier(self.node))
             .then(|| AccountDenial::sign(committee, self.node, key, request, head.height));

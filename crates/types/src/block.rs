@@ -257,6 +257,14 @@ impl Block {
         LoggedEntry { position, height, timestamp_us, entry }
     }
 
+    /// Visits the block's part of `positions`, which begin in it. Returns the block's end position.
+    pub fn visit_entries(&self, positions: Range<u64>, visit: &mut dyn FnMut(u64, &Entry)) -> u64 {
+        let first_index = (positions.start - self.header.first_position) as usize;
+        let entries = self.iter_entry_range(first_index..self.results.len());
+        positions.zip(entries).for_each(|(position, entry)| visit(position, &entry));
+        self.header.get_end_position()
+    }
+
     /// `range` holds indexes within the block, not log positions.
     pub fn iter_entry_range(&self, range: Range<usize>) -> impl Iterator<Item = Entry> + '_ {
         self.body.iter_entries(&self.results, &self.effects, range).map(EntryRef::to_entry)

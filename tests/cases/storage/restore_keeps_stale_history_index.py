@@ -22,7 +22,7 @@ def find_faults():
         cluster.run_command("backup", "verifier-0", f"--output={cluster.root / 'backup'}")
         for _ in range(300):
             cluster.commit_transfer()
-        # A start, or every 16,384th block, writes a run of the index.
+        # A start writes a run of the index.
         stop_all()
         cluster.start_all()
         for name in cluster.verifiers:

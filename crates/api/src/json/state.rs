@@ -11,26 +11,26 @@ use super::{Decimal, Hex, SignedDecimal, Time};
 #[derive(Debug, Serialize, ToSchema)]
 pub struct AccountFields {
     #[schema(value_type = String)]
-    currency: Currency,
+    pub(crate) currency: Currency,
     /// Minor units in decimal. Negative only for an issuer, or with an overdraft.
-    balance: String,
+    pub(crate) balance: String,
     /// The sum of the open holds that debit the account.
-    held: Decimal,
+    pub(crate) held: Decimal,
     /// `balance` minus `held`.
-    available: String,
+    pub(crate) available: String,
     /// Null for an issuer without a minimum.
     #[schema(required)]
-    min_balance: Option<SignedDecimal>,
+    pub(crate) min_balance: Option<SignedDecimal>,
     /// Null without a maximum.
     #[schema(required)]
-    max_balance: Option<Decimal>,
+    pub(crate) max_balance: Option<Decimal>,
     /// `wallet` or `issuer`.
-    kind: &'static str,
+    pub(crate) kind: &'static str,
     /// True if debits, credits or both are frozen.
-    frozen: bool,
+    pub(crate) frozen: bool,
     /// `debit`, `credit` or `both`. Null unless `frozen`.
     #[schema(required)]
-    frozen_direction: Option<&'static str>,
+    pub(crate) frozen_direction: Option<&'static str>,
 }
 
 impl From<&AccountState> for AccountFields {

@@ -1,27 +1,63 @@
-//! Balances and account history.
+//! Balances, now and at a past time.
 
+use attestlog_types::Currency;
 use attestlog_types::wire::{Answer, Query};
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
-use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::{is_fresh, resolve_min_height};
-use super::{ReadClass, acquire_slot_at, render_large_reply, resolve_page_limit};
+use super::{ReadClass, acquire_slot_at, run_read_in_background};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
-use crate::json::{AccountFields, Decimal, Hex, LogEntry, Time, encode_epoch_proofs};
+use crate::json::{AccountFields, Decimal, Hex, SignedDecimal, Time, encode_epoch_proofs};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
+/// With `at`, it has only `id`, `currency`, `balance`, `height` and `timestamp`. Otherwise it has no `timestamp`.
 #[derive(Serialize, ToSchema)]
 pub(super) struct AccountBalance {
     id: Decimal,
-    #[serde(flatten)]
-    fields: AccountFields,
+    #[schema(value_type = String)]
+    currency: Currency,
+    /// Minor units in decimal. Negative only for an issuer, or with an overdraft.
+    balance: String,
+    /// The sum of the open holds that debit the account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    held: Option<Decimal>,
+    /// `balance` minus `held`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    available: Option<String>,
+    /// Null for an issuer without a minimum.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<SignedDecimal>)]
+    min_balance: Option<Option<SignedDecimal>>,
+    /// Null without a maximum.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Decimal>)]
+    max_balance: Option<Option<Decimal>>,
+    /// `wallet` or `issuer`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    kind: Option<&'static str>,
+    /// True if debits, credits or both are frozen.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    frozen: Option<bool>,
+    /// `debit`, `credit` or `both`. Null unless `frozen`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    frozen_direction: Option<Option<&'static str>>,
+    /// With `at`, that of the last block up to that time.
     height: u64,
+    /// That block's time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = String, format = DateTime, required = false)]
+    timestamp: Option<Time>,
     /// With `proof=true`: the canonical `BalanceProof`, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -37,10 +73,49 @@ pub(super) struct AccountBalance {
     terms_proof: Option<Hex>,
 }
 
+impl AccountBalance {
+    fn new(id: u64, currency: Currency, balance: String, height: u64) -> Self {
+        Self {
+            id: Decimal(id),
+            currency,
+            balance,
+            held: None,
+            available: None,
+            min_balance: None,
+            max_balance: None,
+            kind: None,
+            frozen: None,
+            frozen_direction: None,
+            height,
+            timestamp: None,
+            proof: None,
+            epoch_proofs: None,
+            terms_proof: None,
+        }
+    }
+
+    fn from_fields(id: u64, fields: AccountFields, height: u64) -> Self {
+        Self {
+            held: Some(fields.held),
+            available: Some(fields.available),
+            min_balance: Some(fields.min_balance),
+            max_balance: Some(fields.max_balance),
+            kind: Some(fields.kind),
+            frozen: Some(fields.frozen),
+            frozen_direction: Some(fields.frozen_direction),
+            ..Self::new(id, fields.currency, fields.balance, height)
+        }
+    }
+}
+
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct AccountParameters {
+    /// An RFC 3339 time: gives the balance at the last block up to it, or 404 until a later block is final. A sequencer
+    /// does not answer it.
+    #[param(value_type = Option<String>, format = DateTime)]
+    at: Option<Time>,
     /// Adds a Merkle proof of the balance.
     #[serde(default)]
     proof: bool,
@@ -53,7 +128,7 @@ pub(super) struct AccountParameters {
     fresh: Option<bool>,
 }
 
-/// An account at the latest final height. 404 if it does not exist.
+/// An account at the latest final height, or at a past time. 404 if it does not exist.
 #[utoipa::path(get, path = "/v1/accounts/{id}", params(("id" = u64, Path), AccountParameters),
     responses((status = OK, description = "The account", body = AccountBalance)))]
 pub(super) async fn get_account(
@@ -61,9 +136,19 @@ pub(super) async fn get_account(
     State(state): State<ApiState>,
     PathParameter(id): PathParameter<u64>,
     QueryParameters(parameters): QueryParameters<AccountParameters>,
+    request: Request,
 ) -> Result<Json<AccountBalance>, Problem> {
-    let (service, AccountParameters { proof: with_proof, known_epoch, min_height, fresh }) =
+    let (service, AccountParameters { at, proof: with_proof, known_epoch, min_height, fresh }) =
         (state.get_service(), parameters);
+    if let Some(Time(time_us)) = at {
+        if with_proof {
+            return Err(Problem::bad_request("at excludes proof=true: a past balance has no Merkle proof"));
+        }
+        let read = read_past_balance(state.clone(), id, time_us, (min_height, fresh));
+        return Box::pin(run_read_in_background(&state, &request.into_parts().0.headers, read))
+            .await?
+            .map(Json);
+    }
     let reply = if min_height.is_none() && is_fresh(&state, min_height, fresh) {
         service.read_fresh_account(id, with_proof).await?
     } else {
@@ -78,71 +163,31 @@ pub(super) async fn get_account(
         Problem::new(StatusCode::NOT_FOUND, format!("account {id} does not exist")).with_height(reply.height)
     })?;
     Ok(Json(AccountBalance {
-        id: Decimal(id),
-        fields: AccountFields::from(&account),
-        height: reply.height,
         epoch_proofs: with_proof.then(|| encode_epoch_proofs(&service.get_epochs(), known_epoch)).flatten(),
         proof: proof.filter(|_| with_proof).as_ref().map(Hex::encode_value),
         terms_proof: terms_proof.as_ref().map(Hex::encode_value),
+        ..AccountBalance::from_fields(id, AccountFields::from(&account), reply.height)
     }))
 }
 
-#[derive(Serialize, ToSchema)]
-struct HistoryPage {
-    height: u64,
-    entries: Vec<LogEntry>,
-    /// The `from` of the next page, or null on the last page.
-    #[schema(required)]
-    next: Option<u64>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(super) struct HistoryParameters {
-    /// The earliest block timestamp, inclusive, as an RFC 3339 time.
-    #[param(value_type = Option<String>, format = DateTime)]
-    from_time: Option<Time>,
-    /// The latest block timestamp, exclusive, as an RFC 3339 time.
-    #[param(value_type = Option<String>, format = DateTime)]
-    to_time: Option<Time>,
-    /// The lowest log position.
-    #[serde(default)]
-    from: u64,
-    /// Entries in the page: 1,000 by default, and lowered to 10,000.
-    limit: Option<u64>,
-    /// Waits up to 5 s for this final height, then answers 503.
-    min_height: Option<u64>,
-    /// Reflects every earlier receipt, or answers 503. The gateway's default, unless `min_height` is given.
-    fresh: Option<bool>,
-}
-
-/// The entries that name an account, in log order. Every server but a sequencer answers it.
-#[utoipa::path(get, path = "/v1/accounts/{id}/history", params(("id" = u64, Path), HistoryParameters),
-    responses((status = OK, description = "One page", body = HistoryPage)))]
-pub(super) async fn get_account_history(
-    _: ReadAccess,
-    State(state): State<ApiState>,
-    PathParameter(account): PathParameter<u64>,
-    QueryParameters(parameters): QueryParameters<HistoryParameters>,
-) -> Result<Response, Problem> {
-    let from_us = parameters.from_time.map_or(0, |time| time.0);
-    let to_us = parameters.to_time.map_or(u64::MAX, |time| time.0);
-    if from_us > to_us {
-        return Err(Problem::bad_request("from_time is later than to_time"));
+async fn read_past_balance(
+    state: ApiState,
+    id: u64,
+    time_us: u64,
+    (min_height, fresh): (Option<u64>, Option<bool>),
+) -> Result<AccountBalance, Problem> {
+    if time_us < state.get_genesis().timestamp_us {
+        return Err(Problem::new(StatusCode::NOT_FOUND, "at is before the genesis, so no block precedes it"));
     }
-    let limit = resolve_page_limit(parameters.limit)? as u32;
-    let query = Query::AccountHistory { account, from_us, to_us, from_position: parameters.from, limit };
-    let min_height = resolve_min_height(&state, parameters.min_height, parameters.fresh).await?;
-    let slot = acquire_slot_at(&state, min_height, ReadClass::Page).await?;
-    let reply = state.get_service().run_query(min_height, query).await?;
-    let Answer::AccountHistory { entries, next_position } = reply.answer else {
-        return Err(make_mismatch_error().into());
-    };
-    render_large_reply(slot, move || HistoryPage {
-        height: reply.height,
-        entries: entries.into_iter().map(LogEntry::from).collect(),
-        next: next_position,
-    })
-    .await
+    let min_height = resolve_min_height(&state, min_height, fresh).await?;
+    let _slot = acquire_slot_at(&state, min_height, ReadClass::History { entry_count: 0 }).await?;
+    let reply =
+        state.get_service().run_query(min_height, Query::PastBalance { account: id, time_us }).await?;
+    let Answer::PastBalance(past) = reply.answer else { return Err(make_mismatch_error().into()) };
+    let (balance, currency) = past.balance.ok_or_else(|| {
+        let message = format!("account {id} did not exist at height {}", past.height);
+        Problem::new(StatusCode::NOT_FOUND, message).with_height(past.height)
+    })?;
+    let timestamp = Some(Time(past.timestamp_us));
+    Ok(AccountBalance { timestamp, ..AccountBalance::new(id, currency, balance.to_string(), past.height) })
 }

@@ -3,10 +3,11 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use attestlog_types::history::MAX_SMALL_PAGE_ENTRIES;
 use attestlog_types::wire::QueryError;
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::{HeaderMap, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
@@ -59,6 +60,10 @@ pub enum ReadClass {
     /// A page that ends at the head of the log.
     Feed,
     Page,
+    /// A page of an account's history, or a past balance.
+    History {
+        entry_count: u32,
+    },
     RenewalRequest,
     Renewal,
     Statement,
@@ -70,7 +75,8 @@ pub async fn acquire_read_slot(class: ReadClass) -> Result<FairPermit, QueryErro
         ReadClass::Lookup { id_count: ..=MAX_SMALL_READ_IDS } => SMALL_READS.acquire(0).await,
         ReadClass::Lookup { .. } => LARGE_LOOKUPS.acquire(0).await,
         ReadClass::Feed => LARGE_READS.acquire(1).await,
-        ReadClass::Page => LARGE_READS.acquire(2).await,
+        ReadClass::History { entry_count: ..=MAX_SMALL_PAGE_ENTRIES } => SMALL_READS.acquire(1).await,
+        ReadClass::Page | ReadClass::History { .. } => LARGE_READS.acquire(2).await,
         ReadClass::RenewalRequest => RENEWAL_REQUESTS.acquire(0).await,
         ReadClass::Renewal => RENEWALS.acquire(0).await,
         ReadClass::Statement => STATEMENTS.acquire(0).await,
@@ -126,4 +132,15 @@ pub async fn serve_in_background(
     wait_for_reply_turn().await;
     response.extensions_mut().insert(ReadReply(party));
     Ok(response)
+}
+
+/// Like [`serve_in_background`], for the slow variant of a cheap route.
+pub(super) async fn run_read_in_background<T: Send + 'static>(
+    state: &ApiState,
+    headers: &HeaderMap,
+    read: impl Future<Output = T> + Send + 'static,
+) -> Result<T, Problem> {
+    let party = authenticate_header(headers.get(header::AUTHORIZATION), state)?.origin;
+    let _permit = READS_IN_PROGRESS.try_acquire(party, 1).ok_or(QueryError::Overloaded)?;
+    Ok(run_in_background(party, read).await?)
 }

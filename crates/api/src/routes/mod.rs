@@ -5,6 +5,7 @@ mod background;
 mod blocks;
 mod boundary_link;
 mod freshness;
+mod history;
 mod holds;
 mod log;
 mod nodes;
@@ -17,7 +18,7 @@ use attestlog_types::FinalityProof;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError};
 use axum::middleware::from_fn_with_state;
 pub use background::{ReadClass, acquire_read_slot, serve_in_background, serve_within_share};
-use background::{acquire_slot_at, render_large_reply};
+use background::{acquire_slot_at, render_large_reply, run_read_in_background};
 pub(crate) use nodes::SurveyCache;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -34,7 +35,7 @@ const MAX_PAGE_ENTRIES: u64 = 10_000;
 pub(crate) fn create_read_routes(state: &ApiState) -> OpenApiRouter<ApiState> {
     let background_routes = OpenApiRouter::new()
         .routes(routes!(blocks::get_block))
-        .routes(routes!(accounts::get_account_history))
+        .routes(routes!(history::get_account_history))
         .routes(routes!(transfers::get_transfer))
         .routes(routes!(transfers::look_up_transfers))
         .routes(routes!(log::get_log))

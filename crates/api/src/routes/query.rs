@@ -79,9 +79,9 @@ fn classify_query(query: &Query) -> Option<ReadClass> {
         }
         Query::Entries { count, .. } => Some(ReadClass::Lookup { id_count: *count as usize }),
         Query::Blocks { wait_ms: 1.., .. } => Some(ReadClass::Feed),
-        Query::Blocks { .. } | Query::AccountHistory { .. } | Query::StateChunk { .. } => {
-            Some(ReadClass::Page)
-        }
+        Query::AccountHistory(query) => Some(ReadClass::History { entry_count: query.limit }),
+        Query::PastBalance { .. } => Some(ReadClass::History { entry_count: 0 }),
+        Query::Blocks { .. } | Query::StateChunk { .. } => Some(ReadClass::Page),
         _ => None,
     }
 }

@@ -156,7 +156,11 @@ impl MockService {
         let mut matches =
             entries.filter(|entry| entry.position >= from_position && times_us.contains(&entry.timestamp_us));
         let entries = matches.by_ref().take(limit as usize).collect();
-        Answer::AccountHistory { entries, next_position: matches.next().map(|entry| entry.position) }
+        Answer::AccountHistory {
+            entries,
+            balances: None,
+            next_position: matches.next().map(|entry| entry.position),
+        }
     }
 
     async fn answer_query(&self, query: Query) -> Result<Answer, QueryError> {
@@ -203,8 +207,8 @@ impl MockService {
                     finality: None,
                 }
             }
-            Query::AccountHistory { from_us, to_us, from_position, limit, .. } => {
-                self.list_history(from_us..to_us, from_position, limit)
+            Query::AccountHistory(query) => {
+                self.list_history(query.from_us..query.to_us, query.from_position, query.limit)
             }
             Query::Reports => Answer::Reports(vec![r#"{"kind":"divergence"}"#.into()]),
             query => return Err(QueryError::Unavailable(format!("the mock does not answer {query:?}"))),

@@ -102,6 +102,7 @@ fn omit_content(answer: &mut Answer) {
         Answer::StateManifest { manifest, .. } => manifest.signers.clear(),
         Answer::StateChunk(bytes) => bytes.clear(),
         Answer::AccountHistory { entries, .. } => entries.retain(|logged| logged.height < RECENT_HEIGHT),
+        Answer::PastBalance(past) => past.balance = None,
         Answer::Reports(reports) => reports.clear(),
         Answer::CommitHeight(height) => *height = 0,
         Answer::CommitStatement(statement) => statement.bound.height = 0,

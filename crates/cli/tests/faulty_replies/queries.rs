@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use attestlog_types::account_denial::DenialRequest;
+use attestlog_types::history::{HistoryOrder, HistoryQuery};
 use attestlog_types::statement::Subject;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, encode_frame};
 use attestlog_types::{Hash, NodeIndex, PublicKey};
@@ -66,15 +67,10 @@ pub fn classify_kind(kind: &Query, scenario: &Scenario) -> Handling {
             .map(|from_height| Query::Blocks { from_height, max_bytes: 1, wait_ms: 0 })
             .into(),
         Query::Signer { .. } => vec![Query::Signer { public_key: signer_key }],
-        Query::AccountHistory { .. } => {
-            vec![Query::AccountHistory {
-                account: 2,
-                from_us: 0,
-                to_us: u64::MAX,
-                from_position: 0,
-                limit: 100,
-            }]
+        Query::AccountHistory(_) => {
+            vec![Query::AccountHistory(HistoryQuery::new(2, HistoryOrder::Ascending, 100))]
         }
+        Query::PastBalance { .. } => vec![Query::PastBalance { account: 2, time_us: recent.timestamp_us }],
         Query::Fact { .. } => [Subject::Hold(hold_id), Subject::Account(1)]
             .map(|subject| Query::Fact { subject, height: None, with_signature: false })
             .into(),
@@ -106,7 +102,8 @@ pub fn change_subject(query: &Query) -> Query {
     let mut other = query.clone();
     match &mut other {
         Query::Account { id, .. }
-        | Query::AccountHistory { account: id, .. }
+        | Query::AccountHistory(HistoryQuery { account: id, .. })
+        | Query::PastBalance { account: id, .. }
         | Query::Fact { subject: Subject::Account(id), .. } => *id = 3,
         Query::Fact { subject, .. } => *subject = Subject::Account(3),
         Query::Accounts { ids, .. } => *ids = vec![3],

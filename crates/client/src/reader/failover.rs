@@ -182,7 +182,7 @@ impl<T: Transport> Reader<T> {
                         && !attempt.candidates.is_empty()
                         && transport.take_repeats(1) == 0;
                     // A page needs a blocking set, which the verifiers that have not answered no longer are.
-                    if matches!(request.query, Query::AccountHistory { .. })
+                    if matches!(request.query, Query::AccountHistory(_) | Query::PastBalance { .. })
                         && !committee.is_blocking(committee.get_total_stake().saturating_sub(attempt.pruned_stake))
                     {
                         return Err(attempt.into_error());

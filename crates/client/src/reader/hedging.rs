@@ -47,9 +47,13 @@ impl HedgeSchedule {
         let (query, is_cached) = (request.query, matches!(request.candidates, Candidates::Partition(_)));
         let delay = match (query, expected_delay) {
             (_, Some(delay)) => delay.min(HEDGE_DELAY) * 5 / 4 + PROOF_DURATION,
-            (Query::Blocks { .. } | Query::StateChunk { .. } | Query::AccountHistory { .. }, _) => {
-                BULK_HEDGE_DELAY
-            }
+            (
+                Query::Blocks { .. }
+                | Query::StateChunk { .. }
+                | Query::AccountHistory(_)
+                | Query::PastBalance { .. },
+                _,
+            ) => BULK_HEDGE_DELAY,
             (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS && !is_cached => BULK_HEDGE_DELAY,
             _ => HEDGE_DELAY,
         };

@@ -1,29 +1,18 @@
-//! Reads of an account's history. No proof shows that a page is complete, so a blocking set must return the same one.
+//! Reads of an account's past. No proof shows that a page is complete or a past balance right, so a blocking set must agree.
 
 mod observers;
 
 use std::ops::Range;
 
-use attestlog_types::wire::{Answer, BlockSelector, LoggedEntry, Query, QueryReply};
+pub use attestlog_types::history::{HistoryOrder, HistoryPage, HistoryQuery, PastBalance};
+use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
 use attestlog_types::{Header, Role};
 
 use super::{Candidates, Reader, check_min_height, make_mismatch_error};
-use crate::ReadError;
-
-/// Entries that name one account, in log order.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HistoryPage {
-    /// The final height up to which the history was read.
-    pub height: u64,
-    pub entries: Vec<LoggedEntry>,
-    /// The `from_position` of the next page, or `None` on the last.
-    pub next_position: Option<u64>,
-}
+use crate::{NodeError, ReadError};
 
 impl Reader {
-    /// Returns up to `limit` entries that name `account`, on which verifiers with a third of the stake agree. For a
-    /// period that the verifiers have pruned, every observer that may hold it must answer, and none is missing if one
-    /// of them is honest.
+    /// Runs [`Self::read_history_page`] in ascending order.
     pub async fn read_account_history(
         &self,
         account: u64,
@@ -31,14 +20,29 @@ impl Reader {
         from_position: u64,
         limit: u32,
     ) -> Result<HistoryPage, ReadError> {
+        let query = HistoryQuery::new(account, HistoryOrder::Ascending, limit).with_times(time_range_us);
+        self.read_history_page(HistoryQuery { from_position, ..query }).await
+    }
+
+    /// Returns a page with its balances, on which verifiers with a third of the stake agree. For a period that the
+    /// verifiers have discarded, every observer that may hold it must answer, no entry is missing if one of them is
+    /// honest, and the page has no balances.
+    pub async fn read_history_page(&self, query: HistoryQuery) -> Result<HistoryPage, ReadError> {
         let head = self.read_finality(BlockSelector::Latest).await?.header;
         // Honest nodes are at different heights, and agree only on a period that has ended.
-        let (from_us, to_us) = (time_range_us.start, time_range_us.end.min(head.timestamp_us + 1));
-        let request = PageRequest { head, account, from_us, to_us, from_position, limit };
+        let request = PageRequest {
+            head,
+            query: HistoryQuery { to_us: query.to_us.min(head.timestamp_us + 1), ..query },
+        };
         if self.pinned_node.is_some() {
             return self.read_observed_page(&request).await;
         }
-        match self.read_confirmed_page(&request).await {
+        let (verifiers, parse_page) =
+            (Candidates::WithRole(Role::Verifier), |reply| request.parse_reply(reply));
+        match self
+            .query_blocking_set(head.height, Query::AccountHistory(request.query), verifiers, parse_page)
+            .await
+        {
             Err(ReadError::Pruned { is_permanent, .. })
                 if self.get_committee().get_observers().next().is_some() =>
             {
@@ -51,33 +55,32 @@ impl Reader {
         }
     }
 
-    async fn read_confirmed_page(&self, request: &PageRequest) -> Result<HistoryPage, ReadError> {
-        let height = request.head.height;
-        let parse_page = |reply: QueryReply| {
-            let Answer::AccountHistory { entries, next_position } = reply.answer else {
-                return Err(make_mismatch_error());
-            };
-            check_min_height(reply.height, height)?;
-            Ok(HistoryPage { height, entries, next_position })
+    /// Returns `account` at the last block up to `time_us`, as verifiers with a third of the stake state it. Fails with
+    /// `NotFound` until a later block is final.
+    pub async fn read_past_balance(&self, account: u64, time_us: u64) -> Result<PastBalance, ReadError> {
+        let Header { height, timestamp_us, .. } = self.read_finality(BlockSelector::Latest).await?.header;
+        if time_us >= timestamp_us {
+            return Err(ReadError::NotFound(format!("the time is not final; the final height is {height}")));
+        }
+        let parse_balance = |reply: QueryReply| match reply.answer {
+            Answer::PastBalance(balance) => check_min_height(reply.height, height).map(|()| balance),
+            _ => Err(make_mismatch_error()),
         };
-        self.query_blocking_set(height, request.to_query(), Candidates::WithRole(Role::Verifier), parse_page)
-            .await
+        let query = Query::PastBalance { account, time_us };
+        self.query_blocking_set(height, query, Candidates::WithRole(Role::Verifier), parse_balance).await
     }
 }
 
 struct PageRequest {
-    /// The last block before `to_us`, or a later one.
+    /// The last block before `query.to_us`, or a later one.
     head: Header,
-    account: u64,
-    from_us: u64,
-    to_us: u64,
-    from_position: u64,
-    limit: u32,
+    query: HistoryQuery,
 }
 
 impl PageRequest {
-    fn to_query(&self) -> Query {
-        let Self { account, from_us, to_us, from_position, limit, .. } = *self;
-        Query::AccountHistory { account, from_us, to_us, from_position, limit }
+    fn parse_reply(&self, reply: QueryReply) -> Result<HistoryPage, NodeError> {
+        let page = HistoryPage::from_reply(reply).ok_or_else(make_mismatch_error)?;
+        check_min_height(page.height, self.head.height)?;
+        Ok(HistoryPage { height: self.head.height, ..page })
     }
 }

@@ -9,6 +9,7 @@ use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{ChainLink, EpochChain, EpochConfig, EpochConfirmation, EpochProof, HeaderPath};
 use attestlog_types::freshness_proof::{CommitStatement, FreshBound, FreshnessProof};
 use attestlog_types::header_confirmation::HeaderConfirmation;
+use attestlog_types::history::{HistoryQuery, PastBalance};
 use attestlog_types::renewal::Renewal;
 use attestlog_types::state::generate_accounts;
 use attestlog_types::statement::{Claim, Fact, Subject};
@@ -335,12 +336,27 @@ impl Chain {
             Query::StateChunk { height, index } => {
                 Answer::StateChunk(self.ledger.read_chunk(height, index).unwrap().encode())
             }
-            Query::AccountHistory { account, .. } => {
+            Query::AccountHistory(HistoryQuery { account, .. }) => {
                 let mut entries = self.list_entries();
                 entries.retain(|logged| {
                     [logged.entry.operation.debit, logged.entry.operation.credit].contains(&account)
                 });
-                Answer::AccountHistory { entries, next_position: None }
+                Answer::AccountHistory { entries, balances: None, next_position: None }
+            }
+            Query::PastBalance { account, time_us } => {
+                let header = self
+                    .blocks
+                    .iter()
+                    .map(|it| *it.get_header())
+                    .rfind(|it| it.timestamp_us <= time_us)
+                    .unwrap();
+                let account = self.ledger.read_account(account, header.height).unwrap();
+                let balance = account.map(|account| (account.balance, account.currency));
+                Answer::PastBalance(PastBalance {
+                    height: header.height,
+                    timestamp_us: header.timestamp_us,
+                    balance,
+                })
             }
             Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_link_page(from_epoch)),
             Query::RenewalSignature { height, ref proof } => {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use attestlog_client::{ReadError, Reader, generate_id};
-use attestlog_types::wire::{Answer, LoggedEntry, Query, QueryError, QueryReply};
+use attestlog_client::{HistoryOrder, HistoryPage, HistoryQuery, ReadError, Reader, generate_id};
+use attestlog_types::wire::{LoggedEntry, Query, QueryError};
 use attestlog_types::{Action, NodeIndex, Operation, OperationKind, ResultCode};
 
 use crate::cluster::*;
@@ -49,21 +49,23 @@ fn start_cluster(tamper: Tamper, liars: Vec<NodeIndex>, pruned_nodes: Vec<NodeIn
     for node in 0..=OBSERVER + 1 {
         let (is_liar, is_pruned) = (liars.contains(&node), pruned_nodes.contains(&node));
         cluster.set_query_handler([node], move |chain, node, query| {
-            let Query::AccountHistory { from_position, limit, .. } = *query else {
+            let Query::AccountHistory(query) = *query else {
                 return Some(chain.answer_query(node, query));
             };
             if is_pruned {
                 return Some(Err(QueryError::Pruned("pruned".into())));
             }
-            let all_entries = chain.list_entries();
+            let mut all_entries = chain.list_entries();
             let mut height = all_entries.last().unwrap().height;
-            let mut remaining = all_entries.into_iter().filter(|logged| logged.position >= from_position);
-            let mut entries: Vec<_> = remaining.by_ref().take(limit as usize).collect();
+            all_entries.sort_by_key(|logged| query.order.rank_position(logged.position));
+            let mut remaining = all_entries.into_iter().filter(|logged| query.selects_entry(logged));
+            let mut entries: Vec<_> = remaining.by_ref().take(query.limit as usize).collect();
             let mut next_position = remaining.next().map(|logged| logged.position);
             if is_liar {
                 tamper(&mut entries, &mut next_position, &mut height);
             }
-            Some(Ok(QueryReply { height, answer: Answer::AccountHistory { entries, next_position } }))
+            let balances = Some(vec![is_liar.into(); entries.len()]);
+            Some(Ok(HistoryPage { height, entries, balances, next_position }.into_reply()))
         });
     }
     cluster
@@ -92,6 +94,32 @@ async fn minority_that_claims_pruning_does_not_hand_the_history_to_the_observers
 #[tokio::test]
 async fn faulty_observer_cannot_omit_or_alter_an_outcome_of_a_pruned_period() {
     check_each_tamper(&[OBSERVER], &[&MINORITY[..], &MAJORITY].concat()).await;
+}
+
+#[tokio::test]
+async fn descending_pages_are_complete_and_have_balances_only_from_a_blocking_set() {
+    let verifiers = [&MINORITY[..], &MAJORITY].concat();
+    for (index, tamper) in TAMPERS.into_iter().chain([(|_, _, _| {}) as Tamper]).enumerate() {
+        for (liars, pruned_nodes) in [(MINORITY.to_vec(), Vec::new()), (vec![OBSERVER], verifiers.clone())] {
+            let has_balances = pruned_nodes.is_empty();
+            let cluster = start_cluster(tamper, liars, pruned_nodes);
+            let (reader, mut expected) = (cluster.create_reader(), cluster.lock_chain().list_entries());
+            let mut query = Some(HistoryQuery::new(2, HistoryOrder::Descending, PAGE_LIMIT));
+            while let Some(page_query) = query {
+                let page = reader.read_history_page(page_query).await.unwrap();
+                assert_eq!(
+                    page.balances,
+                    has_balances.then(|| vec![0; page.entries.len()]),
+                    "tamper {index}"
+                );
+                page.entries
+                    .iter()
+                    .for_each(|logged| assert_eq!(Some(*logged), expected.pop(), "tamper {index}"));
+                query = page.next_position.map(|from_position| HistoryQuery { from_position, ..page_query });
+            }
+            assert_eq!(expected, [], "tamper {index}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -115,6 +115,17 @@ impl LyingService {
                 let absence = Some(AbsenceStatement::sign(committee, own.id, key, ids));
                 *answer = LookupAnswer { absence, ..LookupAnswer::default() };
             }
+            (ClientLie::Balance, _, Answer::AccountHistory { balances, .. }) => {
+                balances.iter_mut().flatten().for_each(|balance| *balance += 1_000);
+            }
+            (ClientLie::Balance, _, Answer::PastBalance(past)) => {
+                past.balance.iter_mut().for_each(|(balance, _)| *balance += 1_000);
+            }
+            (ClientLie::Absence, _, Answer::AccountHistory { entries, balances, .. }) => {
+                entries.pop();
+                balances.iter_mut().for_each(|balances| balances.truncate(entries.len()));
+            }
+            (ClientLie::Absence, _, Answer::PastBalance(past)) => past.balance = None,
             _ => return false,
         }
         true

@@ -1,10 +1,11 @@
 //! Reads of single entries and receipts, which cost one frame each whatever the size of their block.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use attestlog_types::wire::LoggedEntry;
-use attestlog_types::{BlockReceipt, Entry, FinalityProof};
+use attestlog_types::{Block, BlockReceipt, Entry, FinalityProof};
 
 use super::LogReader;
 use crate::catalog::Segment;
@@ -23,9 +24,7 @@ impl LogReader {
             let found = match self.read_frame_with(first_position, read_from_frame)? {
                 Some(found) => found,
                 None => {
-                    let height = self.find_height_by_position(first_position)?;
-                    let create_error = || StorageError::NotHeld { height: self.get_final_height() + 1 };
-                    let block = self.read_block(height.ok_or_else(create_error)?)?;
+                    let block = self.read_block_at(first_position)?;
                     let positions = select_positions(block.get_header().get_end_position());
                     positions.iter().map(|position| block.get_logged_entry(*position)).collect()
                 }
@@ -34,6 +33,22 @@ impl LogReader {
             entries.extend(found);
         }
         Ok(())
+    }
+
+    /// Passes the position and the entry of each of the final `positions` to `visit`, verified as by [`Self::read_entries`].
+    pub fn visit_entries(&self, mut positions: Range<u64>, visit: &mut dyn FnMut(u64, &Entry)) -> Result<()> {
+        while !positions.is_empty() {
+            positions.start = match self.read_frame(positions.start)? {
+                Some(frame) => frame.visit_entries(positions.clone(), visit),
+                None => self.read_block_at(positions.start)?.visit_entries(positions.clone(), visit),
+            };
+        }
+        Ok(())
+    }
+
+    fn read_block_at(&self, position: u64) -> Result<Arc<Block>> {
+        let create_error = || StorageError::NotHeld { height: self.get_final_height() + 1 };
+        self.read_block(self.find_height_by_position(position)?.ok_or_else(create_error)?)
     }
 
     /// Returns the frame that holds `position`, or `None` if the journal or a segment of version 1 holds it, or nothing does.

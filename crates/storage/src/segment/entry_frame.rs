@@ -277,6 +277,13 @@ impl EntryFrame {
         self.prefix.positions.clone()
     }
 
+    /// Like `Block::visit_entries`.
+    pub fn visit_entries(&self, positions: Range<u64>, visit: &mut dyn FnMut(u64, &Entry)) -> u64 {
+        let entries = &self.entries[(positions.start - self.prefix.positions.start) as usize..];
+        positions.zip(entries).for_each(|(position, entry)| visit(position, entry));
+        self.prefix.positions.end
+    }
+
     /// Returns whether the frame has the right height, time and entries for the block of `header`, which overlaps it.
     pub fn is_included_in(&self, header: &Header) -> bool {
         let BlockPart { first_index, entries, proof } = self.select_block(header);

@@ -116,5 +116,5 @@ pub fn read_history(
         (start, block_count) = (scan_end, block_count.saturating_mul(2));
     }
     let next_position = entries.drain(limit.min(entries.len())..).next().map(|next| next.position);
-    Ok(HistoryPage { height: head.height, entries, next_position })
+    Ok(HistoryPage { height: head.height, entries, balances: None, next_position })
 }

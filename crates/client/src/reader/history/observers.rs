@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use attestlog_types::NodeIndex;
-use attestlog_types::wire::{Answer, LoggedEntry, QueryReply};
+use attestlog_types::history::MAX_SEARCHED_ENTRIES;
+use attestlog_types::wire::{LoggedEntry, Query, QueryReply};
 use futures_util::future::{join_all, try_join_all};
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 
 use super::{HistoryPage, PageRequest};
 use crate::reader::Verdict;
-use crate::reader::{Reader, check_match, check_min_height, make_mismatch_error};
+use crate::reader::{Reader, check_match};
 use crate::{LookupResult, NodeError, ReadError};
 
 /// A verifier's page gets this fraction of the reader's timeout.
@@ -56,7 +57,8 @@ impl Reader {
                 pages.push(page);
             }
         }
-        Ok(merge_pages(pages, request.head.height, request.limit as usize))
+        // A pinned reader believes its node's balances.
+        Ok(pages.pop_if(|_| self.is_pinned()).unwrap_or_else(|| merge_pages(pages, request)))
     }
 
     /// Less than a third of the stake may have a longer retention. Such pages only add entries, so none is required.
@@ -75,7 +77,8 @@ impl Reader {
     /// Returns whether the log of `node` was last seen to begin too late for `request`.
     fn begins_after_page(&self, node: NodeIndex, request: &PageRequest) -> bool {
         self.get_cluster().oldest_headers.lock().get(&node).is_some_and(|oldest| {
-            oldest.timestamp_us >= request.from_us && oldest.first_position > request.from_position
+            oldest.timestamp_us >= request.query.from_us
+                && oldest.first_position > request.query.from_position
         })
     }
 
@@ -87,7 +90,10 @@ impl Reader {
     ) -> Result<Result<HistoryPage, ReadError>, ReadError> {
         let judge = |_, reply| Ok(Verdict::Accept(parse_page(request, reply)?));
         let reader = self.with_pinned_node(node);
-        let cause = match reader.query_nodes(request.head.height, request.to_query(), None, judge).await {
+        let cause = match reader
+            .query_nodes(request.head.height, Query::AccountHistory(request.query), None, judge)
+            .await
+        {
             Ok(page) => return Ok(Ok(page)),
             Err(
                 error
@@ -148,30 +154,34 @@ impl Reader {
 }
 
 fn parse_page(request: &PageRequest, reply: QueryReply) -> Result<HistoryPage, NodeError> {
-    let PageRequest { head, account, from_us, to_us, from_position, limit } = *request;
-    let Answer::AccountHistory { entries, next_position } = reply.answer else {
-        return Err(make_mismatch_error());
+    let (PageRequest { head, query }, page) = (request, request.parse_reply(reply)?);
+    let rank = |position| query.order.rank_position(position);
+    let is_requested = |logged| query.selects_entry(logged) && logged.position < head.get_end_position();
+    check_match(page.entries.len() <= query.limit as usize && page.entries.iter().all(is_requested))?;
+    check_match(page.entries.is_sorted_by(|first, second| rank(first.position) < rank(second.position)))?;
+    // So each page passes a proven entry or a whole search, and no observer can make a history endless.
+    let makes_progress = |next: u64| match page.entries.last() {
+        Some(last) => rank(last.position) < rank(next),
+        None => {
+            let (first_rank, last_rank) = (rank(0), rank(head.get_end_position().saturating_sub(1)));
+            let start_rank = rank(query.from_position).max(first_rank.min(last_rank));
+            query.reference.is_some()
+                && next < head.get_end_position()
+                && rank(next).saturating_sub(start_rank) >= MAX_SEARCHED_ENTRIES as u64
+        }
     };
-    let is_requested = |logged: &LoggedEntry| {
-        logged.entry.iter_accounts().any(|named| named == account)
-            && (from_position..head.get_end_position()).contains(&logged.position)
-            && (from_us..to_us).contains(&logged.timestamp_us)
-    };
-    check_min_height(reply.height, head.height)?;
-    check_match(entries.len() <= limit as usize && entries.iter().all(is_requested))?;
-    check_match(entries.is_sorted_by(|first, second| first.position < second.position))?;
-    // So each page passes a proven entry, and no observer can make a history endless.
-    check_match(next_position.is_none_or(|next| entries.last().is_some_and(|last| last.position < next)))?;
-    Ok(HistoryPage { height: head.height, entries, next_position })
+    check_match(page.next_position.is_none_or(makes_progress)).map(|()| page)
 }
 
 /// Returns the union of `pages`, up to the position that every one of them covers.
-fn merge_pages(pages: Vec<HistoryPage>, height: u64, limit: usize) -> HistoryPage {
-    let end_position = pages.iter().filter_map(|page| page.next_position).min();
-    let entries = pages.into_iter().flat_map(|page| page.entries);
-    let covered = entries.filter(|logged| end_position.is_none_or(|end| logged.position < end));
-    let mut remaining = BTreeMap::from_iter(covered.map(|logged| (logged.position, logged))).into_values();
-    let entries = remaining.by_ref().take(limit).collect();
+fn merge_pages(pages: Vec<HistoryPage>, PageRequest { head, query }: &PageRequest) -> HistoryPage {
+    let rank = |position| query.order.rank_position(position);
+    let end_position = pages.iter().filter_map(|page| page.next_position).min_by_key(|next| rank(*next));
+    let entries =
+        pages.into_iter().flat_map(|page| page.entries).map(|logged| (rank(logged.position), logged));
+    let covered = entries.filter(|(entry_rank, _)| end_position.is_none_or(|end| *entry_rank < rank(end)));
+    let mut remaining = BTreeMap::from_iter(covered).into_values();
+    let entries = remaining.by_ref().take(query.limit as usize).collect();
     let next_position = remaining.next().map(|logged| logged.position).or(end_position);
-    HistoryPage { height, entries, next_position }
+    HistoryPage { height: head.height, entries, balances: None, next_position }
 }
