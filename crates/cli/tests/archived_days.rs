@@ -184,7 +184,8 @@ fn lookup_and_history_agree_with_an_export_and_never_take_a_gap_for_absence() {
     let days = Days::generate();
     let table = days.export_table("transfers --account 7 --to height:40", DATA_DIRECTORY);
     let rows = Vec::from_iter(table.lines().skip(1).map(|line| Vec::from_iter(line.split(','))));
-    let id: TransferId = rows[0][3].parse().unwrap();
+    let id_column = table.split(',').position(|name| name == "id").unwrap();
+    let id: TransferId = rows[0][id_column].parse().unwrap();
     let absent_id = TransferId::new(id.get_time_ms(), 1);
     for source in [ARCHIVE, DATA_DIRECTORY] {
         let result = days.run_json(&format!("lookup {id} {source}"));
