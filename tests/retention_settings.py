@@ -25,3 +25,7 @@ def list_block_objects(archive, height=None):
     paths = [path for path in Path(archive).glob("logs/*/blocks/*/*") if "#" not in path.name]
     paths.sort(key=lambda path: parse_heights(path.name).start)
     return [path for path in paths if height is None or height in parse_heights(path.name)]
+
+
+def find_archived_height(archive):
+    return max((parse_heights(path.name).stop - 1 for path in list_block_objects(archive)), default=0)

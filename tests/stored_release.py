@@ -80,7 +80,8 @@ def has_files_above(cluster, height):
 
 
 def has_archived_height(archive_directory, height):
-    return any(int(path.stem.split("-")[1]) >= height for path in archive_directory.glob("segments/*.segment"))
+    paths = [*archive_directory.glob("segments/*.segment"), *archive_directory.glob("logs/*/blocks/*/*")]
+    return any(int(path.name.split("-")[1]) >= height for path in paths)
 
 
 def restart_nodes(cluster, snapshot_interval_entries):

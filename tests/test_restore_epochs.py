@@ -1,10 +1,10 @@
 """Disaster recovery where the backup, the epoch proofs and the surviving copies of the log differ."""
 
-import re
 import shutil
 
 import pytest
 from local_cluster import make_transfer, start_cluster
+from retention_settings import find_archived_height
 
 from harness.cluster import wait_until
 
@@ -86,8 +86,7 @@ def test_log_resumes_from_an_archive_that_is_ahead_of_the_backup(cluster):
 
     def is_block_archived():
         cluster.submit_transfers(*(make_transfer(1, 2, 1) for _ in range(50)))
-        names = [path.name for path in archive.glob("segments/*.segment")]
-        return (archive / "manifest").exists() and any(int(re.findall(r"\d+", name)[0]) > height for name in names)
+        return find_archived_height(archive) > height
 
     wait_until(is_block_archived, "the block is archived", timeout=120)
     restore_cluster(cluster)

@@ -73,13 +73,13 @@ def test_recovered_log_and_its_archive_continue(cluster):
     height = check_payments(cluster, SURVIVING_PAYMENTS)["height"]
 
     def is_archived():
-        # The segment appears before the manifest that names it, and an audit ends at the manifest's height.
         audit = cluster.try_command("audit", "--min-height=0", "--archive", archive_directory, "--json")
         return audit.returncode == 0 and json.loads(audit.stdout)["height"] >= height
 
     wait_until(is_archived, "the new payment is archived")
     cluster.run_command("cluster", "down")
     assert audit_log(cluster, "--archive", archive_directory) == 4
+    assert audit_log(cluster, "--archive", archive_directory / "imported") == 2
     assert [audit_log(cluster, "--node", name) for name in UNPRUNED_NODES] == [4] * len(UNPRUNED_NODES)
     # A node recovers from an unreadable snapshot, vote record or index by itself, which would hide a format change.
     for name in NODE_NAMES:

@@ -4,6 +4,7 @@ use attestlog_types::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ArchiveError, Result};
+use crate::name::LOGS_PREFIX;
 use crate::store::Store;
 
 const DESCRIPTOR_PATH: &str = "archive.json";
@@ -27,6 +28,21 @@ impl Archive {
     pub fn open(store: Store, cluster_id: Hash) -> Result<Self> {
         let archive = Self { store, cluster_id };
         archive.check_descriptor().map(|()| archive)
+    }
+
+    /// Like [`Self::open`], and also reads a location that has objects and has lost its descriptor. Each object names its
+    /// cluster too. Writes and read-backs still fail.
+    pub fn open_damaged(store: Store, cluster_id: Hash) -> Result<Self> {
+        let archive = Self { store, cluster_id };
+        match archive.check_descriptor() {
+            Err(error @ (ArchiveError::NoArchive { .. } | ArchiveError::Damaged { .. }))
+                if !archive.store.list_names(LOGS_PREFIX)?.prefixes.is_empty() =>
+            {
+                tracing::error!("{DESCRIPTOR_PATH} is missing or damaged: {error}");
+                Ok(archive)
+            }
+            result => result.map(|()| archive),
+        }
     }
 
     /// Like [`Self::open`], and makes an empty location an archive.

@@ -55,6 +55,11 @@ impl ArchiveReader<'_> {
         Ok(coalesce_ranges(ranges))
     }
 
+    /// Returns 0 for an archive without blocks.
+    pub fn find_last_height(&self) -> Result<u64> {
+        self.catalog.find_last_height()
+    }
+
     /// Returns the lowest object that reaches `height`.
     pub(crate) fn find_first_object(&self, height: u64) -> Result<Option<ObjectName>> {
         self.catalog.find_first_object(Coordinate::Height, height)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use attestlog_archive::{Archive, ArchiveError, ArchiveReader, Location, ObjectLimits, import_log};
-use attestlog_config::{ClusterDirectory, load_epoch_chain};
+use attestlog_config::{ArchiveConfig, ClusterDirectory, load_epoch_chain};
 use attestlog_storage::{FileSystem, RealFileSystem};
 use attestlog_tools::{LocationArgument, Progress, connect_store, format_time, parse_time_us};
 use attestlog_types::Genesis;
@@ -62,6 +62,23 @@ impl CommonArguments {
                 ClusterDirectory::open(directory.as_ref().context("--dir is required")?)?.load_epoch_chain()
             }
         }
+    }
+}
+
+/// Returns the `archives` and the `archive_directory` of the node `name`, also if its other settings are invalid.
+pub fn list_node_archives(directory: &ClusterDirectory, name: &str) -> Result<Vec<Location>> {
+    let resolve_archive = |archive: ArchiveConfig| match archive.location.parse()? {
+        Location::Directory(path) => Ok(resolve_links(Location::Directory(directory.get_path().join(path)))),
+        bucket => Ok(bucket),
+    };
+    directory.parse_node_config(name)?.list_archives().into_iter().map(resolve_archive).collect()
+}
+
+/// Makes two spellings of one directory equal.
+pub fn resolve_links(location: Location) -> Location {
+    match location {
+        Location::Directory(path) => Location::Directory(path.canonicalize().unwrap_or(path)),
+        bucket => bucket,
     }
 }
 

@@ -18,7 +18,7 @@ use attestlog_types::epoch::EpochChain;
 use clap::Args;
 use serde_json::json;
 
-use crate::archive::create_archive;
+use crate::archive::{create_archive, list_node_archives, resolve_links};
 use crate::output::{print_json, print_line};
 
 #[derive(Args)]
@@ -167,7 +167,7 @@ pub fn run_restore(arguments @ RestoreArguments { node, input, .. }: &RestoreArg
     let (genesis, file_system) = (known.get_genesis(), Arc::new(RealFileSystem));
     let check_epochs =
         |stored: &EpochChain| check_restored_epochs(&directory, &node.name, &known, stored, &location);
-    let result = match LogFormat::detect(&location, genesis.get_cluster_id())? {
+    let result = match LogFormat::detect(&location, genesis.get_cluster_id(), node.allow_gaps)? {
         LogFormat::Segments(path) => {
             check_epochs(&read_stored_epochs(&path, genesis.clone()))?;
             let completeness = arguments.select_completeness(path.join("snapshots").is_dir());
@@ -181,8 +181,14 @@ pub fn run_restore(arguments @ RestoreArguments { node, input, .. }: &RestoreArg
             ))?;
             let log = RestoredLog::lock(file_system, &destination, genesis.clone())?;
             let completeness = arguments.select_completeness(!reader.list_snapshots()?.is_empty());
+            // The node reads the earlier blocks from its archives.
+            let is_own =
+                list_node_archives(&directory, &node.name)?.contains(&resolve_links(location.clone()));
+            let retention = directory.parse_node_config(&node.name)?.retention.filter(|_| is_own);
             let progress = Progress::new("restored", 0, "blocks");
-            restore_log(&reader, log, completeness, None, &|count, total| progress.set_counts(count, total))
+            restore_log(&reader, log, completeness, retention, &|count, total| {
+                progress.set_counts(count, total)
+            })
         }
     };
     let summary =

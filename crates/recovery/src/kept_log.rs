@@ -112,15 +112,17 @@ impl KeptLog {
         let heights = survey.iter_consulted().flat_map(|(name, report)| {
             [(report.head.header.height, "log", name), (report.archive_height, "archive", name)]
         });
-        match heights.max() {
-            Some((final_height, kind, name)) if final_height > height => bail!(
-                "the {kind} of {name} reaches height {final_height}, but the members would continue from height {height}. \
-                 Restore that {kind} on a sequencer or an observer with `attestlog restore --allow-gaps --input DIRECTORY`. \
-                 If that ends at height {height}, no certificate proves the later blocks, so move the {kind} aside. \
-                 To give up its blocks instead, add --without {name}"
-            ),
-            _ => Ok(()),
-        }
+        let Some((final_height, kind, name)) =
+            heights.max().filter(|(final_height, ..)| *final_height > height)
+        else {
+            return Ok(());
+        };
+        let option = if kind == "log" { format!("--without {name}") } else { "--without-archives".into() };
+        bail!(
+            "the {kind} of {name} reaches height {final_height}, but the members would continue from height {height}. \
+             Restore that {kind} on a sequencer or an observer with `attestlog restore --allow-gaps --input LOCATION`. \
+             If that ends no higher, its later blocks cannot be proven or executed. To give them up, add {option}"
+        )
     }
 }
 
@@ -180,9 +182,9 @@ fn check_executable(suppliers: &[(&str, &NodeReport)]) -> Result<()> {
     let alternative = match first_height - 1 {
         0 => String::new(),
         height => format!(
-            ". If none exists, give up the blocks above height {height}: stop all nodes, move the data directory and any \
-             archive of {holders} aside, and restore each of these nodes again with `--allow-gaps --last-height {height}`, \
-             or from an earlier backup if its copy has no certified block up to that height"
+            ". If none exists, give up the blocks above height {height}: stop all nodes, move the data directory \
+             of {holders} aside, and restore each of these nodes again with `--allow-gaps --last-height {height}`, \
+             or from an earlier backup if its copy has no certified block up to that height. Then add --without-archives"
         ),
     };
     bail!(

@@ -1,13 +1,13 @@
-"""An archive whose blocks all survive a restore must not keep an epoch proof of the replaced log.
+"""An archive that holds an epoch proof of a replaced log must still audit and restore as the recovered log.
 
-The epoch changes after the backup, and the observer then archives a segment from before the backup, together with
-that proof. The cluster is restored by docs/membership.md, changes its epoch again, and goes on archiving.
+The epoch changes after the backup, and the observer archives that proof. The cluster is restored by
+docs/membership.md, changes its epoch again, and goes on archiving.
 With `--control` the first change is left out.
 """
 
+import json
 import shutil
 import signal
-import time
 
 from case_support import BINARY, IS_CONTROL, run_case, run_program, wait_until
 from storage_support import FREQUENT_SNAPSHOTS, SHORT_WINDOW_OPTIONS, create_cluster
@@ -19,29 +19,28 @@ def find_faults():
     with create_cluster(observer_count=1, options=SHORT_WINDOW_OPTIONS) as cluster:
         archive = cluster.root / "archive"
 
-        def get_archived_height():
-            return max((int(file.name.split("-")[1]) for file in archive.glob("segments/*.segment")), default=0)
+        def find_audited_height():
+            result = cluster.run_command("audit", f"--archive={archive}", "--json", check=False)
+            return json.loads(result.stdout)["height"] if result.returncode == 0 else 0
 
         def configure_observer(retention):
             settings = f'archive_directory = "{archive}"\nretention = "{retention}"\n' + FREQUENT_SNAPSHOTS
             cluster.write_settings(OBSERVER, settings)
 
         def commit_until_archived(height):
-            wait_until(lambda: cluster.commit_transfer() and get_archived_height() >= height, 90, "archiving")
-            time.sleep(1)
+            wait_until(lambda: cluster.commit_transfer() and height <= find_audited_height(), 90, "archiving")
 
-        configure_observer("10s")
+        configure_observer("5s")
         cluster.start_all()
-        wait_until(lambda: cluster.commit_transfer() and cluster.list_segments(OBSERVER), 90, "no segment is sealed")
-        backup_height = cluster.run_json_command("backup", OBSERVER, "--output=backup")["height"]
+        cluster.run_command("backup", OBSERVER, "--output=backup")
         cluster.commit_transfer()
         if not IS_CONTROL:
             cluster.change_epoch("--limit=max_holds=9000000")
-        commit_until_archived(1)
+        commit_until_archived(cluster.commit_transfer()["height"])
         cluster.stop_all(signal.SIGKILL)
-        if get_archived_height() > backup_height:
-            raise RuntimeError("the archive ends above the backup")
+        assert any(archive.glob("links/*")) != IS_CONTROL
 
+        cluster.write_settings(OBSERVER, FREQUENT_SNAPSHOTS)
         for path in cluster.directory.rglob("epochs.bin"):
             path.unlink()
         cluster.restore_nodes(cluster.nodes, "backup")

@@ -1,4 +1,4 @@
-"""`audit` and `restore` must read the segments that a node archived after it had backfilled them.
+"""`audit` and `restore` must read the objects that a node archived after it had backfilled them.
 
 The observer's disk is replaced, so it downloads a state and backfills its log, which retention then archives. Every
 data directory is lost afterwards, and the operator follows `recover`'s advice. With `--control` the observer keeps its
@@ -9,6 +9,7 @@ import json
 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import start_cluster
+from retention_settings import find_archived_height, list_block_objects, parse_heights
 
 OBSERVER = "observer-0"
 SETTINGS = 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 500\nmax_replay_entries = 3000\n'
@@ -18,18 +19,9 @@ def find_faults():
     with start_cluster("--stakes=3,2,2,2", "--id-window-after=2s", "--id-window-before=1s") as cluster:
         archive, names = cluster.root / "archive", cluster.list_nodes()
 
-        def get_archived_height():
-            return max((int(path.name.split("-")[1]) for path in archive.glob("segments/*.segment")), default=0)
-
-        def get_settled_height():
-            """Returns the archive's last height, or None while it has a hole or the node is still archiving a file."""
-            paths = list(archive.glob("segments/*.segment"))
-            # The node removes its own file after it has written the archive's manifest.
-            if any((cluster.path / "data" / OBSERVER / "segments" / path.name).exists() for path in paths):
-                return None
-            last_heights = {int(path.name.split("-")[1]) for path in paths}
-            if all(int(path.name.split("-")[0]) - 1 in {0, *last_heights} for path in paths):
-                return max(last_heights)
+        def is_archive_whole():
+            ranges = [parse_heights(path.name) for path in list_block_objects(archive)]
+            return all(it.start == 1 or any(it.start - 1 in other for other in ranges) for it in ranges)
 
         backup_height = cluster.run_json_command("backup", OBSERVER, "--output=backup")["height"]
         cluster.run_command("bench", "--rate=500", "--duration=14s")
@@ -38,9 +30,12 @@ def find_faults():
         if not IS_CONTROL:
             cluster.wipe_nodes([OBSERVER])
         cluster.start_nodes([OBSERVER])
-        wait_until(lambda: cluster.submit_transfer() and get_archived_height() > backup_height + 100, 60, "archiving")
-        archived_height, faults = wait_until(get_settled_height, 60, "the backfill is archived"), []
+        wait_until(
+            lambda: cluster.submit_transfer() and find_archived_height(archive) > backup_height + 100, 60, "archiving"
+        )
+        wait_until(is_archive_whole, 60, "the backfill is archived")
         cluster.run_command("cluster", "down")
+        archived_height, faults = find_archived_height(archive), []
 
         audit = cluster.run_command("audit", f"--archive={archive}", "--json", check=False)
         audited_height = json.loads(audit.stdout or "{}").get("height", 0)

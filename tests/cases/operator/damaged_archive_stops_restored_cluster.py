@@ -1,7 +1,7 @@
-"""`recover` must not continue from the end of a restored archive that no node can reach, because a segment is damaged.
+"""`recover` must not continue from the end of a restored archive that no node can reach, because an object is damaged.
 
 Every data directory is lost. The operator restores the backup and, as `recover` advises, the archive that continues it.
-One bit is flipped in an archived segment above the backup. The log must resume with the blocks below it.
+One bit is flipped in an archived object above the backup. The log must resume with the blocks below it.
 With `--control` the archive is intact.
 """
 
@@ -10,6 +10,7 @@ import shutil
 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import start_cluster
+from retention_settings import list_block_objects, parse_heights
 
 OBSERVER = "observer-0"
 SETTINGS = 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 500\n'
@@ -24,9 +25,8 @@ def find_faults():
         cluster.wait_until_ready([OBSERVER])
         backup_height = cluster.run_json_command("backup", OBSERVER, "--output=backup")["height"]
 
-        def list_later_segments():
-            paths = sorted(archive.glob("segments/*.segment"))
-            return [path for path in paths if int(path.name.split("-")[1]) > backup_height]
+        def list_later_objects():
+            return [path for path in list_block_objects(archive) if parse_heights(path.name).start > backup_height + 1]
 
         non_verifiers = [name for name in names if not name.startswith("verifier")]
 
@@ -36,11 +36,11 @@ def find_faults():
             cluster.run_command("restore", OBSERVER, "--allow-gaps", f"--input={path}", *options)
             cluster.start_nodes(non_verifiers)
 
-        wait_until(lambda: cluster.submit_transfer() and len(list_later_segments()) >= 3, 180, "archiving")
+        wait_until(lambda: cluster.submit_transfer() and len(list_later_objects()) >= 8, 180, "archiving")
         cluster.run_command("cluster", "down")
         if not IS_CONTROL:
-            path = list_later_segments()[-2]
-            damaged_height = int(path.name.split("-")[0])
+            path = list_later_objects()[4]
+            damaged_height = parse_heights(path.name).start
             content = bytearray(path.read_bytes())
             content[9] ^= 1
             path.write_bytes(content)
@@ -53,9 +53,10 @@ def find_faults():
         if advice := re.search(r"--last-height (\d+)", refusal):
             last_height = int(advice[1])
             assert not IS_CONTROL and last_height >= damaged_height - 1, refusal
-            restore_archive(archive.rename(cluster.root / "old-archive"), f"--last-height={last_height}")
+            restore_archive(archive, f"--last-height={last_height}")
+        options = ["--without-archives"] if "--without-archives" in refusal else []
         for name in cluster.list_nodes("verifier"):
-            report = cluster.run_json_command("recover", name, "--accept-risk")
+            report = cluster.run_json_command("recover", name, "--accept-risk", *options)
             assert report["height"] > backup_height, report
         cluster.start_nodes([*cluster.list_nodes("verifier"), "gateway"])
         if cluster.can_commit(60):

@@ -7,18 +7,15 @@ With `--control` observer-0 returns with an empty archive.
 
 import shutil
 import signal
-import time
 
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
+from retention_settings import find_archived_height
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 
 def find_faults():
     with create_cluster(observer_count=2, options=SHORT_WINDOW_OPTIONS) as cluster:
         archive, pruning_nodes = cluster.root / "archive", cluster.verifiers + cluster.sequencers
-
-        def get_archived_height():
-            return max((int(file.name.split("-")[1]) for file in archive.glob("segments/*.segment")), default=0)
 
         def commit_until(condition):
             wait_until(lambda: cluster.commit_transfer(3, 4) and condition(), 90, "pruning or archiving")
@@ -29,10 +26,9 @@ def find_faults():
         cluster.start_all()
         cluster.run_command("backup", "verifier-0", "--output=backup")
         replaced = cluster.commit_transfer(debit=7, credit=8, amount="777")
-        commit_until(lambda: get_archived_height() >= replaced["height"])
-        time.sleep(1)
+        commit_until(lambda: find_archived_height(archive) >= replaced["height"])
         cluster.stop_all(signal.SIGKILL)
-        replaced_height = get_archived_height()
+        replaced_height = find_archived_height(archive)
 
         for name in cluster.observers:
             shutil.rmtree(cluster.get_data_directory(name))
@@ -50,11 +46,7 @@ def find_faults():
             cluster.wait_until_ready([name])
         cluster.start_process("observer-0")
         head_height = cluster.commit_transfer()["height"]
-
-        def is_archive_refused():
-            return "holds another block" in str(cluster.get_status("observer-0").get("problems"))
-
-        commit_until(lambda: get_archived_height() > head_height or is_archive_refused())
+        commit_until(lambda: find_archived_height(archive) > head_height)
         cluster.start_process("observer-1")
         is_committed = poll_until(lambda: cluster.get_transfer_status(replaced["id"]) == "committed", 20)
         print("problems:", {name: cluster.get_status(name).get("problem") for name in cluster.observers})

@@ -5,22 +5,20 @@ Trigger: the backup's source has pruned, and the verifiers have no `retention`. 
 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import Load, start_cluster
+from retention_settings import format_archives, format_retention
 
 
 def find_faults():
     with start_cluster("--id-window-after=4s", "--id-window-before=1s") as cluster:
-        cluster.stop_nodes(["observer-0"])
-        cluster.write_settings(
-            ["observer-0"],
-            'retention = "1s"\narchive_directory = "archive"\n[tuning]\nsnapshot_interval_entries = 5000\n',
-        )
-        cluster.start_nodes(["observer-0"])
+        cluster.run_command("cluster", "down")
+        cluster.write_settings(cluster.list_nodes(), format_archives(["archive"]))
+        settings = format_retention("1s", ["archive"], is_writer=True) + "[tuning]\nsnapshot_interval_entries = 5000\n"
+        cluster.write_settings(["observer-0"], settings)
+        cluster.run_command("cluster", "up")
         with Load(cluster):
-            wait_until(
-                lambda: len(list(cluster.path.glob("archive/segments/*.segment"))) > 1, 180, "observer-0 does not prune"
-            )
+            wait_until(lambda: cluster.get_status("observer-0").get("history_start_height", 0) > 1, 180, "pruning")
         backup = cluster.run_json_command("backup", "verifier-0" if IS_CONTROL else "observer-0", "--output=backup")
-        cluster.restore_cluster("backup")
+        cluster.restore_cluster("backup", recovery_options=["--without-archives"])
         if cluster.can_commit(25):
             return []
         print(cluster.describe_nodes())

@@ -5,6 +5,7 @@ Trigger: `recover` runs between `restore` and the node's first start. `--control
 
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import Load, start_cluster
+from retention_settings import format_retention
 
 NODE = "verifier-3"
 
@@ -17,8 +18,8 @@ def find_faults():
             return cluster.send_request(name, lookup_path)[1].get("status")
 
         cluster.stop_nodes(["observer-0"])
-        cluster.write_settings(["observer-0"], 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 5000\n')
-        cluster.write_settings([NODE], 'retention = "90days"\n')
+        cluster.write_settings(["observer-0"], format_retention("1s") + "[tuning]\nsnapshot_interval_entries = 5000\n")
+        cluster.write_settings([NODE], format_retention("90days"))
         cluster.start_nodes(["observer-0"])
         with Load(cluster):
             wait_until(lambda: read_status("observer-0") == "unknown", 180, "observer-0 does not prune")

@@ -1,6 +1,6 @@
-"""An archive that has lost only its manifest still holds its blocks, so `recover` must keep and `restore` copy them.
+"""An archive that has lost only archive.json still has its blocks, so `recover` must keep and `restore` copy them.
 
-Trigger: every data disk is lost, the archive is ahead of the backup, and its manifest is missing.
+Trigger: every data disk is lost, the archive is ahead of the backup, and its descriptor is missing.
 `--control` flips a bit of it.
 """
 
@@ -34,9 +34,9 @@ def find_faults():
         cluster.run_command("cluster", "down")
         archive_height = get_archive_height()
         if IS_CONTROL:
-            flip_bit(archive / "manifest", 100)
+            flip_bit(archive / "archive.json", 0)
         else:
-            (archive / "manifest").unlink()
+            (archive / "archive.json").unlink()
         cluster.wipe_nodes(cluster.list_nodes())
         for name in cluster.list_nodes():
             cluster.run_command("restore", name, "--input=backup")

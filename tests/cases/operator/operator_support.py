@@ -115,7 +115,7 @@ class Cluster:
             "epoch", "submit", "proposal.json", "approval.json", f"--timeout={timeout}", *submit_options, check=check
         )
 
-    def restore_cluster(self, backup, *options):
+    def restore_cluster(self, backup, *options, recovery_options=()):
         """Loses every data directory, and follows docs/operations.md, docs/membership.md and docs/catch-up.md."""
         self.run_command("cluster", "down")
         self.wipe_nodes(os.listdir(self.path / "data"))
@@ -126,7 +126,7 @@ class Cluster:
         for name in self.list_nodes():
             self.run_command("restore", name, "--input", backup, *options)
         self.start_nodes([name for name in self.list_nodes() if name not in verifiers])
-        reports = [self.run_json_command("recover", name, "--accept-risk") for name in verifiers]
+        reports = [self.run_json_command("recover", name, "--accept-risk", *recovery_options) for name in verifiers]
         self.start_nodes([*verifiers, "gateway"])
         return reports
 

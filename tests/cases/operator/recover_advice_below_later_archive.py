@@ -1,6 +1,6 @@
 """One round of the advice of `recover` must suffice if the archive begins above a hole and holds an epoch change.
 
-Every data directory is lost. The operator restores the backup and an archive whose first segments are lost too.
+Every data directory is lost. The operator restores the backup and an archive whose first objects are lost too.
 With `--control` the archive is whole.
 """
 
@@ -8,6 +8,7 @@ import re
 
 from case_support import IS_CONTROL, run_case, wait_until
 from operator_support import Load, start_cluster
+from retention_settings import list_block_objects, parse_heights
 
 OBSERVER = "observer-0"
 SETTINGS = 'retention = "1s"\n[tuning]\nsnapshot_interval_entries = 500\n'
@@ -24,7 +25,6 @@ def follow_advice(cluster, advice, archive):
     cluster.wipe_nodes([OBSERVER, *other_names])
     for name in other_names:
         cluster.run_command("restore", name, "--input=backup")
-    archive = archive.rename(cluster.root / "old-archive")
     source = "backup" if "from an earlier backup" in advice else archive
     last_height = re.search(r"--last-height (\d+)", advice)[1]
     return cluster.run_command(
@@ -42,24 +42,25 @@ def find_faults():
         cluster.wait_until_ready([OBSERVER])
         backup_height = cluster.run_json_command("backup", "verifier-0", "--output=backup")["height"]
 
-        def list_segments():
-            """Returns the last height of each archived segment, by its path."""
-            return {path: int(path.name.split("-")[1]) for path in archive.glob("segments/*.segment")}
+        def list_objects():
+            """Returns the last height of each archived object, by its path."""
+            return {path: parse_heights(path.name).stop - 1 for path in list_block_objects(archive)}
 
-        def wait_for_segment_above(height):
+        def wait_for_object_above(height):
             def find_height():
-                return min((it for it in list_segments().values() if it > height), default=None)
+                return min((it for it in list_objects().values() if it > height), default=None)
 
             with Load(cluster, thread_count=1, batch_size=100):
                 return wait_until(find_height, 120, f"the archive passes height {height}")
 
-        hole_height = wait_for_segment_above(backup_height)
+        # Three, so that the hole is not only blocks that the next object repeats.
+        hole_height = wait_for_object_above(wait_for_object_above(wait_for_object_above(backup_height)))
         cluster.change_epoch("--limit=max_holds=9000000", timeout="120s")
         payment_height = wait_until(lambda: cluster.submit_transfer().get("height"), 120, "a payment commits")
-        wait_for_segment_above(payment_height)
-        wait_until(lambda: any(archive.glob("epochs/*.proof")), 120, "the archive has the epoch's proof")
+        wait_for_object_above(payment_height)
+        wait_until(lambda: any(archive.glob("links/*")), 120, "the archive has the epoch's proof")
         cluster.run_command("cluster", "down")
-        for path, last_height in list_segments().items():
+        for path, last_height in list_objects().items():
             if last_height <= hole_height and not IS_CONTROL:
                 path.unlink()
 
@@ -70,14 +71,16 @@ def find_faults():
             source = ["--allow-gaps", f"--input={archive}"] if name == OBSERVER else ["--input=backup"]
             cluster.run_command("restore", name, *source)
         cluster.start_nodes(non_verifiers)
+        options = []
         if not IS_CONTROL:
             advice = cluster.run_command("recover", verifiers[0], "--accept-risk", check=False).stderr
-            assert "--last-height" in advice, advice
+            assert "--last-height" in advice and "--without-archives" in advice, advice
+            options = ["--without-archives"]
             if (result := follow_advice(cluster, advice, archive)).returncode:
                 return [f"`restore` refuses the advice: {result.stderr}"]
             cluster.start_nodes(non_verifiers)
         for name in verifiers:
-            if (result := cluster.run_command("recover", name, "--accept-risk", check=False)).returncode:
+            if (result := cluster.run_command("recover", name, "--accept-risk", *options, check=False)).returncode:
                 return [f"`recover` refuses again: {result.stderr}"]
         cluster.start_nodes([*verifiers, "gateway"])
         return [] if cluster.can_commit(120) else [f"the log has not resumed: {cluster.describe_nodes()}"]

@@ -5,6 +5,7 @@ Trigger: every verifier loses its disk, and the other nodes have pruned block 1.
 
 from case_support import IS_CONTROL, poll_until, run_case
 from operator_support import Load, start_cluster
+from retention_settings import format_retention
 
 
 def find_faults():
@@ -14,7 +15,7 @@ def find_faults():
         retention = "1h" if IS_CONTROL else "1s"
         cluster.run_command("cluster", "down")
         cluster.write_settings(
-            cluster.list_nodes(), f'retention = "{retention}"\n[tuning]\nsnapshot_interval_entries = 5000\n'
+            cluster.list_nodes(), format_retention(retention) + "[tuning]\nsnapshot_interval_entries = 5000\n"
         )
         cluster.run_command("cluster", "up")
         lookup_path = f"/v1/transfers/{cluster.submit_transfer()['id']}"

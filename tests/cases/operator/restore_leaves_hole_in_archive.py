@@ -1,19 +1,14 @@
-"""A node must fill its archive from its peers before it prunes further, also after `restore`.
+"""A node must fill its archive from its peers, also after `restore`.
 
 Trigger: the archiving verifier loses its disk, and is restored from the backup of a peer with the same `retention`.
 `--control` starts it with an empty disk. The observer holds every block throughout.
 """
 
-import re
-
-from case_support import IS_CONTROL, run_case, wait_until
+from case_support import IS_CONTROL, poll_until, run_case, wait_until
 from operator_support import Load, start_cluster
+from retention_settings import find_archived_height, format_retention
 
 TUNING = "[tuning]\nsnapshot_interval_entries = 5000\n"
-
-
-def list_ranges(directory):
-    return sorted(tuple(map(int, re.findall(r"\d+", path.name)[:2])) for path in directory.glob("segments/*.segment"))
 
 
 def find_faults():
@@ -21,15 +16,15 @@ def find_faults():
         archive = cluster.path / "archive"
         cluster.run_command("cluster", "down")
         cluster.write_settings(["verifier-0"], f'retention = "1s"\narchive_directory = "archive"\n{TUNING}')
-        cluster.write_settings(["verifier-1"], f'retention = "1s"\n{TUNING}')
+        cluster.write_settings(["verifier-1"], format_retention("1s") + TUNING)
         cluster.run_command("cluster", "up")
         with Load(cluster):
-            wait_until(lambda: list_ranges(archive), 180, "nothing is archived")
+            wait_until(lambda: find_archived_height(archive), 180, "nothing is archived")
             cluster.stop_nodes(["verifier-0"])
             cluster.wipe_nodes(["verifier-0"])
-            archived_height = list_ranges(archive)[-1][1]
+            archived_height = find_archived_height(archive)
             wait_until(
-                lambda: list_ranges(cluster.path / "data/verifier-1")[0][0] > archived_height + 1,
+                lambda: cluster.get_status("verifier-1").get("history_start_height", 0) > archived_height + 1,
                 180,
                 "verifier-1 does not prune",
             )
@@ -37,11 +32,10 @@ def find_faults():
             if not IS_CONTROL:
                 cluster.run_command("restore", "verifier-0", "--input=backup")
             cluster.start_nodes(["verifier-0"])
-            wait_until(lambda: list_ranges(archive)[-1][1] > backup["height"], 60, "archiving does not continue")
-        print(f"archive: {list_ranges(archive)}; problem: {cluster.get_status('verifier-0').get('problem')}")
-        cluster.stop_nodes(["verifier-0"])
-        audit = cluster.run_command("audit", "--archive", archive, check=False)
-        return [f"the archive no longer passes the audit: {audit.stderr.strip()[-300:]}"] if audit.returncode else []
+            wait_until(lambda: find_archived_height(archive) > backup["height"], 60, "archiving does not continue")
+        if poll_until(lambda: cluster.run_command("audit", "--archive", archive, check=False).returncode == 0, 120):
+            return []
+        return [f"the archive keeps its hole: {cluster.get_status('verifier-0').get('problem')}"]
 
 
 if __name__ == "__main__":

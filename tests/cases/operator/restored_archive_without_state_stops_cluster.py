@@ -7,9 +7,9 @@ exists from the start.
 
 import shutil
 import signal
-import time
 
 from case_support import IS_CONTROL, poll_until, run_case, wait_until
+from retention_settings import find_archived_height
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster
 
 OBSERVER = "observer-0"
@@ -21,9 +21,6 @@ def find_faults():
     with create_cluster(observer_count=1, options=SHORT_WINDOW_OPTIONS) as cluster:
         archive = cluster.root / "archive"
         archive_settings = f'archive_directory = "{archive}"\n' + PRUNING_SETTINGS + REPLAY_SETTING
-
-        def get_archived_height():
-            return max((int(file.name.split("-")[1]) for file in archive.glob("segments/*.segment")), default=0)
 
         for name in cluster.nodes:
             cluster.write_settings(name, "[tuning]\n" + REPLAY_SETTING)
@@ -37,9 +34,10 @@ def find_faults():
         backup_height = backup["height"]
         payment = cluster.commit_transfer()
         wait_until(
-            lambda: cluster.commit_transfer(3, 4) and get_archived_height() > backup_height + DISTANCE, 180, "archiving"
+            lambda: cluster.commit_transfer(3, 4) and find_archived_height(archive) > backup_height + DISTANCE,
+            180,
+            "archiving",
         )
-        time.sleep(1)
         cluster.stop_all(signal.SIGKILL)
 
         for name in cluster.nodes:

@@ -1,6 +1,7 @@
 //! `attestlog recover`: starts a new incarnation of the log after a third or more of the stake has lost its disks.
 
 mod files;
+mod local_archives;
 mod local_nodes;
 mod lost_entries;
 mod reports;
@@ -101,6 +102,9 @@ struct Exclusions {
     /// readable data directory on this machine must be named.
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     without: Vec<String>,
+    /// Give up the blocks that only archives hold. They stay there as a record, and the recovered log continues beside them.
+    #[arg(long)]
+    without_archives: bool,
 }
 
 #[derive(Args)]
@@ -117,7 +121,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
     let Some(command) = &arguments.command else { return recover_local_verifiers(arguments) };
     match command {
         RecoverCommand::Propose { output, dir, exclusions, report } => {
-            let session = Session::open(ClusterDirectory::open(dir)?, &exclusions.without, None)?;
+            let session = Session::open(ClusterDirectory::open(dir)?, exclusions, None)?;
             ensure!(session.survey.find_live_incarnation().is_none(), summary::NOT_NEEDED);
             let kept = session.select_kept_log()?;
             let request = session.create_request(&kept)?;
@@ -161,7 +165,7 @@ pub fn run_recover(arguments: &RecoverArguments) -> Result<()> {
 fn recover_local_verifiers(arguments: &RecoverArguments) -> Result<()> {
     let RecoverArguments { name, dir, exclusions, accept_risk, report, .. } = arguments;
     let directory = ClusterDirectory::open(dir.as_ref().context("--dir is required")?)?;
-    let session = Session::open(directory.clone(), &exclusions.without, name.as_deref())?;
+    let session = Session::open(directory.clone(), exclusions, name.as_deref())?;
     let (survey, committee) = (&session.survey, session.survey.get_epochs().get_latest());
     if let Some(incarnation) = survey.find_live_incarnation() {
         return summary::print_live_incarnation(survey, incarnation, report.json);

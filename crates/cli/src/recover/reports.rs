@@ -14,6 +14,9 @@ use attestlog_types::{Genesis, PublicKey, Role, SigningKey};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::Exclusions;
+use super::local_archives::LocalArchives;
+
 /// A node answers only once it has loaded its state.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,11 +36,11 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// The data directory of `own_name` counts even if it is empty. A node of `excluded_names` gets less time.
-    pub fn collect(
+    /// The data directory of `own_name` counts even if it is empty. An excluded node gets less time.
+    pub(super) fn collect(
         directory: &ClusterDirectory,
         known: &EpochChain,
-        excluded_names: &[String],
+        exclusions: &Exclusions,
         own_name: Option<&str>,
     ) -> Result<Self> {
         let (mut reports, local_names) = (Self::default(), directory.list_node_names()?);
@@ -53,6 +56,7 @@ impl Reports {
         );
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (mut asked_names, genesis) = (BTreeSet::new(), known.get_genesis());
+        let mut archives = LocalArchives::new(directory, known);
         // A report can prove an epoch with further members.
         while let new_names = Vec::from_iter(reports.names.difference(&asked_names).cloned())
             && !new_names.is_empty()
@@ -63,7 +67,7 @@ impl Reports {
                 let is_verifier =
                     reports.members.iter().any(|it| it.name == *name && it.role == Role::Verifier);
                 let reply_timeout =
-                    if excluded_names.contains(name) { CONNECT_TIMEOUT } else { REPLY_TIMEOUT };
+                    if exclusions.without.contains(name) { CONNECT_TIMEOUT } else { REPLY_TIMEOUT };
                 let fetch =
                     fetch_report(addresses, genesis.clone(), keys.clone(), is_verifier, reply_timeout);
                 let name = name.clone();
@@ -79,9 +83,14 @@ impl Reports {
                     }),
                     None => read_local_report(directory, genesis, &name, own_name == Some(&name)),
                 };
-                let result = result.and_then(|it| {
-                    it.map(|report| add_local_archive(directory, genesis, &name, report)).transpose()
-                });
+                let add_archives = |mut report: NodeReport| {
+                    report.archive_height = match exclusions.without_archives {
+                        true => 0,
+                        false => report.archive_height.max(archives.find_last_height(&name)?),
+                    };
+                    Ok(report)
+                };
+                let result = result.and_then(|it| it.map(add_archives).transpose());
                 if let Ok(Some(report)) = &result {
                     let mut chain = EpochChain::new(genesis.clone());
                     // The survey reports invalid links.
@@ -192,23 +201,8 @@ fn read_local_report(
     Ok(Some(NodeReport::read(&log)?).filter(|report| !report.is_unused()))
 }
 
-fn add_local_archive(
-    directory: &ClusterDirectory,
-    genesis: &Arc<Genesis>,
-    name: &str,
-    mut report: NodeReport,
-) -> Result<NodeReport> {
-    if let Some(path) = directory.parse_node_config(name)?.archive_directory
-        && let Some(archive) =
-            ignore_absent_log(open_archive(&directory.get_path().join(path), genesis.clone()))?
-    {
-        report.archive_height = report.archive_height.max(archive.get_stored_height());
-    }
-    Ok(report)
-}
-
 /// Most nodes have no directory on this machine.
-fn ignore_absent_log<T>(result: Result<T, StorageError>) -> Result<Option<T>> {
+pub(super) fn ignore_absent_log<T>(result: Result<T, StorageError>) -> Result<Option<T>> {
     match result {
         Err(StorageError::NoLog { path }) => {
             let entries = path.join("segments").read_dir().into_iter().flatten().flatten();

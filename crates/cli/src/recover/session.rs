@@ -11,9 +11,11 @@ use attestlog_types::epoch::EpochChain;
 use attestlog_types::recovery::DiskNonce;
 use attestlog_types::{NodeIndex, Role};
 
+use super::Exclusions;
 use super::local_nodes::{open_node_store, read_time_us};
 use super::reports::Reports;
 use super::summary::Summary;
+use crate::archive::list_node_archives;
 
 pub struct Session {
     directory: ClusterDirectory,
@@ -32,12 +34,13 @@ pub fn check_checkpoint(directory: &ClusterDirectory, epochs: &EpochChain) -> Re
 }
 
 impl Session {
-    /// The verifier `own_name` must be stopped, and is consulted even if `excluded_names` has it.
-    pub fn open(
+    /// The verifier `own_name` must be stopped, and is consulted even if it is excluded.
+    pub(super) fn open(
         directory: ClusterDirectory,
-        excluded_names: &[String],
+        exclusions: &Exclusions,
         own_name: Option<&str>,
     ) -> Result<Self> {
+        let excluded_names = &exclusions.without;
         let (known, _) = directory.load_valid_epochs()?;
         if let Some(name) = own_name {
             // A mistyped name must not create a data directory. A node that joined later is known by its key.
@@ -49,7 +52,7 @@ impl Session {
             directory.load_node_key(name)?;
         }
         let Reports { addresses, names, running_names, mut results, .. } =
-            Reports::collect(&directory, &known, excluded_names, own_name)?;
+            Reports::collect(&directory, &known, exclusions, own_name)?;
         if let Some(unknown) = excluded_names.iter().find(|name| !names.contains(*name)) {
             bail!("--without names {unknown:?}, but the cluster has no such node");
         }
@@ -129,12 +132,13 @@ impl Session {
         let request = kept.create_request(Vec::new(), read_time_us(&self.directory)?);
         let mut summary = Summary::from_request(&self.directory, &request, replaced_logs)?;
         for name in self.survey.get_excluded_names() {
-            let archive =
-                self.directory.parse_node_config(name).ok().and_then(|config| config.archive_directory);
-            let archive = archive.map(|path| self.directory.get_path().join(path));
-            for path in self.directory.get_data_directory(name).into_iter().chain(archive) {
-                // Most of these directories are absent or damaged.
-                let _ = summary.add_replaced_log(&Location::Directory(path));
+            let data_directory = self.directory.get_data_directory(name).map(Location::Directory);
+            for location in data_directory
+                .into_iter()
+                .chain(list_node_archives(&self.directory, name).unwrap_or_default())
+            {
+                // Most of these are absent or damaged.
+                let _ = summary.add_replaced_log(&location);
             }
             self.survey
                 .find_report(name)

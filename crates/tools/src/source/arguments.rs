@@ -130,7 +130,7 @@ impl SourceArguments {
 }
 
 pub fn open_location(location: &Location, epochs: &EpochChain) -> Result<Box<dyn LogAccess>> {
-    Ok(match LogFormat::detect(location, epochs.get_genesis().get_cluster_id())? {
+    Ok(match LogFormat::detect(location, epochs.get_genesis().get_cluster_id(), false)? {
         LogFormat::Segments(path) => Box::new(SegmentAccess::open(&path, epochs.get_genesis().clone())?),
         LogFormat::Objects(archive) => Box::new(ObjectAccess::open(archive, epochs)?),
     })

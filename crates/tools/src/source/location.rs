@@ -33,16 +33,17 @@ pub enum LogFormat {
 }
 
 impl LogFormat {
-    pub fn detect(location: &Location, cluster_id: Hash) -> Result<Self> {
-        Ok(match location {
+    /// With `skips_damage`, an archive opens without its descriptor.
+    pub fn detect(location: &Location, cluster_id: Hash, skips_damage: bool) -> Result<Self, ArchiveError> {
+        if let Location::Directory(path) = location {
+            let has_file = |name| path.join(name).exists();
             // During an import in place, the objects are not whole yet.
-            Location::Directory(path)
-                if path.join("segments").exists() || !path.join("archive.json").exists() =>
-            {
-                Self::Segments(path.clone())
+            if has_file("segments") || !(has_file("archive.json") || has_file("logs")) {
+                return Ok(Self::Segments(path.clone()));
             }
-            _ => Self::Objects(Archive::open(connect_store(location)?, cluster_id)?),
-        })
+        }
+        let open_archive = if skips_damage { Archive::open_damaged } else { Archive::open };
+        open_archive(connect_store(location)?, cluster_id).map(Self::Objects)
     }
 }
 
