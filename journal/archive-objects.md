@@ -1,10 +1,9 @@
 # The archive's objects
 
-**Status: partly built, and not in the product.** Nodes and commands still use [archive directories and full backups](../docs/storage.md#retention), and none accepts `s3://`. `crates/archive` writes and verifies
-descriptors, block objects, tails, links and snapshots, and its example `measure_archive` gave the measurements. The account index, expiry and all use by [nodes](#nodes) are only specified.
+`crates/archive` writes and verifies the objects, and its example `measure_archive` gave the measurements. [archive-nodes.md](archive-nodes.md) has their use by nodes.
 
-**Problem.** The log grows by 2 TB a year and must be kept for seven. Each node archives in its own segment boundaries and infers safety from what its peers state about theirs, which is behind
-most bugs that lost history. Nothing reads an archive online, every audit starts at the genesis, and every backup is a full copy. One receipt decodes a whole block and rebuilds its tree.
+**Problem.** The log grows by 2 TB a year and must be kept for seven. Each node archived in its own segment boundaries and inferred safety from what its peers stated about theirs, which was behind
+most bugs that lost history. Nothing read an archive online, every audit started at the genesis, and every backup was a full copy. One receipt decoded a whole block and rebuilt its tree.
 Object storage and small frames both change the format, so they are designed together.
 
 ## Layout

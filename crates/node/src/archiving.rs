@@ -125,8 +125,7 @@ fn run_archiver(
     maintenance: &Maintenance,
 ) -> Result<()> {
     lower_thread_priority();
-    let (log, poll_interval) =
-        (shared.replica.chain.get_reader(), shared.archives.get_settings().get_poll_interval());
+    let log = shared.replica.chain.get_reader();
     loop {
         let (missing_ranges, epoch) = (log.list_missing_ranges(), shared.replica.get_committee().epoch);
         let has_progress = archiver.run_pass(log, |archive, reader| {
@@ -137,7 +136,7 @@ fn run_archiver(
         if let Err(error) = import_anchor(&shared.archives, log, maintenance) {
             tracing::debug!("cannot import the blocks above a hole in the archives: {error:#}");
         }
-        let deadline = Instant::now() + poll_interval;
+        let deadline = Instant::now() + archiver.get_pause();
         while !has_progress && Instant::now() < deadline {
             std::thread::sleep(LOG_POLL_INTERVAL);
             // A backfill waits for a writer, and the history gate for a listing as recent as the state.

@@ -27,6 +27,8 @@ use crate::store::Store;
 /// A block is read back this share of the retention before it expires. That is late, so that the result is still true
 /// when the block is pruned, and leaves time to replace a damaged object.
 const READ_BACK_LEAD_DIVISOR: u32 = 10;
+/// Reads skip an unreachable archive until a pass has succeeded.
+const MAX_RETRY_PAUSE: Duration = Duration::from_secs(3);
 const LINK_CHECK_PASS_COUNT: u64 = 20;
 const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
 /// The charge for the requests of an object.
@@ -83,6 +85,16 @@ impl Archiver {
         self.get_member().is_written
     }
 
+    /// Returns how long to wait after a pass without progress.
+    pub fn get_pause(&self) -> Duration {
+        let is_unreachable = self.get_member().state.lock().failures.contains_key(&Condition::Unreachable);
+        self.set.settings.get_poll_interval().min(if is_unreachable {
+            MAX_RETRY_PAUSE
+        } else {
+            Duration::MAX
+        })
+    }
+
     /// Does a bounded amount of work, and returns whether it has made progress, so that more may be waiting. Failures become
     /// the archive's conditions. A writer also calls `write_state`, which may archive a snapshot.
     pub fn run_pass(
@@ -118,10 +130,11 @@ impl Archiver {
     ) -> Result<bool> {
         let (set, epochs) = (self.set.clone(), log.get_epochs());
         let member = &set.members[self.index];
+        let was_open = member.state.lock().archive.is_some();
         let archive = member.open_archive(&set, &epochs)?;
         let epoch = (epochs.get_incarnation(), epochs.get_latest().epoch);
         let last_epoch = self.last_epoch.replace(epoch);
-        if last_epoch.is_some_and(|(incarnation, _)| incarnation != epoch.0) {
+        if !was_open || last_epoch.is_some_and(|(incarnation, _)| incarnation != epoch.0) {
             self.inventory = Inventory::default();
         }
         member.state.lock().has_links.take_if(|_| last_epoch != Some(epoch));
@@ -163,7 +176,13 @@ impl Archiver {
         epochs: &EpochChain,
     ) -> Result<Pass<'a>> {
         let (member, reader) = (&set.members[self.index], ArchiveReader::new(archive, epochs.clone())?);
-        self.inventory.update(&archive.store, &reader.catalog, epochs.get_lineage(), &member.record)?;
+        self.inventory.update(
+            &archive.store,
+            &reader.catalog,
+            epochs.get_lineage(),
+            &member.record,
+            log.get_expired_height(),
+        )?;
         let expired_height = if member.is_written { archive.read_expired_height()? } else { 0 };
         archive.check_descriptor()?;
         let (stored, checked) = (self.inventory.list_stored_heights(), self.inventory.list_checked_heights());

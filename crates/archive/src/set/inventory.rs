@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use attestlog_types::holdings::subtract_ranges;
+use attestlog_types::holdings::{has_overlap, subtract_ranges};
 use attestlog_types::recovery::Lineage;
 
 use super::Heights;
@@ -39,13 +39,15 @@ pub(super) fn is_candidate(name: &ObjectName, record: &Record) -> bool {
 }
 
 impl Inventory {
-    /// Lists the new, recent and changed days, and one other in turn, which finds the objects that have disappeared.
+    /// Lists the new, recent and changed days, those that pruning reaches next above `pruned_height`, and one other in
+    /// turn, which finds the objects that have disappeared.
     pub fn update(
         &mut self,
         store: &Store,
         catalog: &Catalog,
         lineage: &Lineage,
         record: &Record,
+        pruned_height: u64,
     ) -> Result<()> {
         let mut prefixes = catalog.get_day_prefixes();
         prefixes.sort_by_key(|(_, day)| *day);
@@ -56,10 +58,11 @@ impl Inventory {
         let mut changed = self.changed_prefixes.clone();
         changed.extend(defects.iter().map(ObjectName::format_prefix));
         self.update_count += 1;
+        let pruned_next = pruned_height + 1..=pruned_height + MAX_BLOCK_COUNT;
         let is_due = |(index, prefix): &(usize, &ObjectPrefix)| {
             index + RECENT_DAY_COUNT >= prefixes.len()
                 || *index == self.update_count % prefixes.len()
-                || !self.days.contains_key(prefix)
+                || self.days.get(prefix).is_none_or(|day| has_overlap(&day.checked, &pruned_next))
                 || changed.contains(&format_object_prefix(prefix.0, prefix.1))
         };
         let due = Vec::from_iter(prefixes.iter().enumerate().filter(is_due).map(|(_, prefix)| *prefix));
@@ -76,12 +79,14 @@ impl Inventory {
             };
             Ok((heights, listed_defects))
         });
-        for (prefix, (heights, listed_defects)) in
-            due.iter().zip(results.into_iter().collect::<Result<Vec<_>>>()?)
-        {
-            self.days.insert(*prefix, heights);
-            defects.retain(|name| !listed_defects.contains(name));
+        let mut first_error: Result<()> = Ok(());
+        for (prefix, result) in due.iter().zip(results) {
+            first_error = first_error.and(result.map(|(heights, listed_defects)| {
+                self.days.insert(*prefix, heights);
+                defects.retain(|name| !listed_defects.contains(name));
+            }));
         }
+        first_error?;
         // They are deleted, or a recovery has replaced them.
         defects.iter().for_each(|name| record.set_defect(name, None));
         self.changed_prefixes.clear();

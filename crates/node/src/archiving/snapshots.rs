@@ -142,7 +142,7 @@ impl SnapshotWriter {
             .map_err(|error| ArchiveError::Unusable(error.to_string()))?;
         archive.write_snapshot(&finality, &manifest, |index| {
             self.ledger_thread.install(|| std::thread::sleep(CHUNK_DELAY));
-            Ok(self.read_ledger(replica, |ledger| ledger.read_chunk(height, index))?.encode().into())
+            Ok(self.read_ledger(replica, |ledger| ledger.read_chunk(height, index))?.encode())
         })?;
         match reader
             .find_snapshot(finality.header.timestamp_us)?
