@@ -26,6 +26,7 @@ pub struct Expiry {
     pub expired_height: u64,
     /// The time of the first block that stays.
     pub first_timestamp_us: u64,
+    pub first_position: u64,
 }
 
 impl ArchiveReader<'_> {
@@ -57,6 +58,7 @@ impl ArchiveReader<'_> {
             snapshot,
             expired_height: first.first_height - 1,
             first_timestamp_us: first.first_timestamp_us,
+            first_position: first.first_position,
         }))
     }
 }
@@ -95,7 +97,7 @@ impl Archive {
         let marker = format!("{MARKER_PREFIX}/{:012}", expiry.expired_height);
         self.store.write_object(&format!("{marker}{RUNNING_SUFFIX}"), Vec::new())?;
         self.store.write_object(&marker, Vec::new())?;
-        let (mut block_paths, mut snapshots) = (Vec::new(), Vec::new());
+        let (mut block_paths, mut snapshots) = (self.list_expired_runs(expiry.first_position)?, Vec::new());
         for incarnation in
             self.store.list_names(LOGS_PREFIX)?.prefixes.iter().filter_map(|name| name.parse().ok())
         {

@@ -37,7 +37,7 @@ pub use name::ObjectName;
 pub use object::{BlockObject, CertifiedBlocks, ObjectLimits};
 pub use reader::ArchiveReader;
 pub use restore::restore_log;
-pub use set::{ArchiveSet, ArchiveSettings, ArchiveStatus, Archiver, CheckedReads, Condition};
+pub use set::{ArchiveSet, ArchiveSettings, ArchiveStatus, Archiver, CheckedReads, Condition, FoundOutcomes};
 pub use snapshot::{ArchivedState, SnapshotName};
 pub use source::BlockSource;
 pub use store::{RequestCounts, Store};

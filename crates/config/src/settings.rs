@@ -93,6 +93,8 @@ pub struct TuningConfig {
     pub progress_timeout: Option<Duration>,
     /// How many entries a restart may have to replay.
     pub snapshot_interval_entries: Option<u64>,
+    /// The entries of one archived run of the account history index. Set the same value on every node.
+    pub history_run_entries: Option<NonZeroU64>,
     /// A node that is further behind than this downloads the state. Each block counts as 100 more entries.
     pub max_replay_entries: Option<u64>,
     /// The limit on what the node sends to all lagging peers together.

@@ -2,6 +2,7 @@
 
 mod published_log;
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use attestlog_types::history::{HistoryPage, HistoryQuery};
 use attestlog_types::wire::{Answer, QueryError, QueryReply};
 
 pub use self::published_log::PublishedLog;
+use crate::archive_access::{AccessLimit, ArchiveAccess};
 use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "history";
@@ -21,36 +23,55 @@ const IDLE_DELAY: Duration = Duration::from_millis(100);
 const MAX_INDEXED_ENTRIES_PER_SECOND: f64 = 100_000.0;
 /// Blocks become final in bursts, so a shorter window would sometimes see none.
 const GROWTH_WINDOW: Duration = Duration::from_secs(1);
+/// A query may wait for archived blocks to be indexed.
+const MAX_ARCHIVE_DELAY: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns `None` on a sequencer, whose cores limit the rate of payments.
-pub fn start_history(shared: &Arc<Shared>) -> anyhow::Result<Option<Arc<HistoryIndex>>> {
+pub fn start_history(
+    shared: &Arc<Shared>,
+    whole_run_entries: Option<NonZeroU64>,
+) -> anyhow::Result<Option<Arc<HistoryIndex>>> {
     let replica = &shared.replica;
     if replica.role == Role::Sequencer {
         return Ok(None);
     }
     let directory = shared.data_directory.join(DIRECTORY_NAME);
-    let index =
-        Arc::new(HistoryIndex::open(&PublishedLog::new(shared), &directory, HistoryConfig::default())?);
+    let mut config = HistoryConfig::default();
+    config.whole_run_entries = whole_run_entries.map_or(config.whole_run_entries, NonZeroU64::get);
+    let index = Arc::new(read_local_log(shared, |log| HistoryIndex::open(log, &directory, config))?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
         let read_position = || shared.replica.chain.get_head().get_end_position();
         let mut meter = GrowthMeter::new(read_position(), Instant::now());
-        repeat_step(shared, "indexing the account history", || {
+        repeat_step(shared, "indexing the account history", IDLE_DELAY, || {
             let must_wait = shared.replica.role == Role::Verifier
                 && meter.record_position(read_position(), Instant::now());
-            let log = PublishedLog::new(shared);
-            let result = if must_wait { Ok(false) } else { indexer.index_entries(&log) };
-            shared.metrics.history_unindexed_blocks.set(log.count_unindexed_blocks(&indexer) as i64);
-            result
+            read_local_log(shared, |log| {
+                let result = if must_wait { Ok(false) } else { indexer.index_entries(log) };
+                shared.metrics.history_unindexed_blocks.set(log.count_unindexed_blocks(&indexer) as i64);
+                result
+            })
         })
     })?;
     shared.spawn_thread("history-merge", move |shared| {
-        repeat_step(shared, "merging the account history", || {
-            merger.maintain_runs(&PublishedLog::new(shared))
+        repeat_step(shared, "merging the account history", IDLE_DELAY, || {
+            read_local_log(shared, |log| merger.maintain_runs(log))
         })
     })?;
+    if !shared.archives.is_empty() {
+        let (index, poll_interval) = (index.clone(), shared.archives.get_settings().get_poll_interval());
+        shared.spawn_thread("history-archive", move |shared| {
+            repeat_step(shared, "archiving the account history", poll_interval.min(MAX_ARCHIVE_DELAY), || {
+                index.follow_archive(&PublishedLog::new(&ArchiveAccess::new(shared, AccessLimit::Unlimited)))
+            })
+        })?;
+    }
     Ok(Some(index))
+}
+
+fn read_local_log<T>(shared: &Shared, read: impl FnOnce(&PublishedLog) -> T) -> T {
+    read(&PublishedLog::new(&ArchiveAccess::new(shared, AccessLimit::Denied)))
 }
 
 /// Measures the growth of the log in consecutive windows.
@@ -79,7 +100,12 @@ impl GrowthMeter {
 }
 
 /// `run_step` returns whether more work is waiting. A failure delays history queries and nothing else.
-fn repeat_step(shared: &Shared, task: &'static str, mut run_step: impl FnMut() -> Result<bool>) -> ! {
+fn repeat_step(
+    shared: &Shared,
+    task: &'static str,
+    idle_delay: Duration,
+    mut run_step: impl FnMut() -> Result<bool>,
+) -> ! {
     lower_thread_priority();
     loop {
         let step = run_step();
@@ -87,7 +113,7 @@ fn repeat_step(shared: &Shared, task: &'static str, mut run_step: impl FnMut() -
         shared.replica.chain.get_reader().set_maintenance_problem(task, cause);
         match step {
             Ok(true) => {}
-            Ok(false) => sleep(IDLE_DELAY),
+            Ok(false) => sleep(idle_delay),
             Err(_) => sleep(RETRY_DELAY),
         }
     }

@@ -18,6 +18,7 @@
 //! | `history`, `history-merge` | an observer's account history index |
 
 mod accepted_losses;
+mod archive_access;
 mod archiving;
 mod background;
 mod catch_up;
@@ -38,6 +39,7 @@ mod incarnations;
 mod intake;
 mod journal;
 mod liveness;
+mod log_reads;
 mod metrics;
 mod peer_inbox;
 mod peer_metrics;

@@ -310,7 +310,7 @@ async fn start_client_servers(
     let authorize = move |token: &str| tokens.authorize(token);
     let service = Arc::new(NodeService::new(
         shared.clone(),
-        start_history(shared)?,
+        start_history(shared, config.tuning.history_run_entries)?,
         get_worker_thread_count(config.worker_threads),
     ));
 

@@ -11,6 +11,7 @@ mod executor;
 mod facts;
 mod intake;
 mod key_gate;
+mod log_view;
 mod lookup;
 mod pipeline;
 mod queries;
@@ -29,6 +30,7 @@ pub use intake::{
     ClientId, ClientSink, HashedEnvelope, Intake, IntakeLimits, IntakeStatistics, IntakeStep, StreamMessage,
     StreamPosition, TokenId,
 };
+pub use log_view::{ArchivedLog, LogView};
 pub use pipeline::ExecutionPipeline;
 pub use queries::Requester;
 pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};

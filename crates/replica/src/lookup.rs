@@ -1,6 +1,7 @@
 //! Finds the outcomes of ids, and signs the absence of those that can no longer have one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use attestlog_storage::StorageError;
 use attestlog_types::wire::{Answer, LookupAnswer, MAX_LOOKUP_IDS, QueryError};
@@ -9,7 +10,7 @@ use attestlog_types::{
     ResultCode, TransferId,
 };
 
-use crate::Replica;
+use crate::{LogView, Replica};
 
 /// Scanning a frame costs as much as finding this many ids, so it is done only if as many follow within `NEARBY_ID_MS`.
 const MIN_NEARBY_IDS: usize = 4;
@@ -19,6 +20,7 @@ impl Replica {
     /// Returns the answer and the head at which it holds.
     pub(crate) fn look_up_ids(
         &self,
+        log: LogView,
         ids: &[TransferId],
         known_heights: &HeightSet,
     ) -> Result<(Header, Answer), QueryError> {
@@ -38,8 +40,9 @@ impl Replica {
             }
         }
         let (mut answer, mut absent_ids) = (LookupAnswer::default(), Vec::new());
+        let (mut unsearched_heights, mut ids_by_gaps) = (Vec::new(), Vec::<(Vec<_>, Vec<_>)>::new());
         while let Some(id) = older_ids.pop_first() {
-            match self.chain.get_reader().find_id(&id) {
+            match self.chain.get_reader().search_id(&id, &mut unsearched_heights) {
                 Ok(Some(position)) => {
                     found.push((position, id));
                     let is_near = |next: &&TransferId| next.get_time_ms() <= id.get_time_ms() + NEARBY_ID_MS;
@@ -48,11 +51,12 @@ impl Replica {
                         let _ = self.take_nearby_ids(position, &mut older_ids, &mut found);
                     }
                 }
-                Ok(None) if head.timestamp_us > *self.genesis.get_id_window_us(&id).end() => {
-                    absent_ids.push(id)
-                }
-                Ok(None) => {}
+                Ok(None) => absent_ids.push(id),
                 // The log has a gap or damage where the id could be.
+                Err(_) if log.archive.is_some() => match ids_by_gaps.last_mut() {
+                    Some((gaps, ids)) if *gaps == unsearched_heights => ids.push(id),
+                    _ => ids_by_gaps.push((unsearched_heights.clone(), vec![id])),
+                },
                 Err(error) => {
                     if self.chain.get_reader().is_permanent_absence(&error) {
                         answer.pruned.push(id);
@@ -61,10 +65,16 @@ impl Replica {
                 }
             }
         }
+        for (gaps, ids) in ids_by_gaps {
+            absent_ids.extend(search_archives(log, &gaps, ids, &mut answer));
+        }
+        absent_ids.retain(|id| head.timestamp_us > *self.genesis.get_id_window_us(id).end());
+        absent_ids.sort_unstable();
+        answer.receipts.retain(|receipt| receipt.finality.header.height <= head.height);
         found.retain(|(position, _)| *position < head.get_end_position());
         found.sort_unstable();
         found.dedup();
-        self.add_receipts(&found, known_heights, &mut answer);
+        self.add_receipts(log, &found, known_heights, &mut answer);
         let Membership { committee, key, .. } = &*self.get_membership();
         let verifier_statement = committee.is_verifier(self.node) && !absent_ids.is_empty();
         answer.absence =
@@ -73,18 +83,23 @@ impl Replica {
     }
 
     /// Answers `Query::Entries`.
-    pub(crate) fn read_entries(&self, position: u64, count: u32) -> Result<Option<BlockReceipt>, QueryError> {
+    pub(crate) fn read_entries(
+        &self,
+        log: LogView,
+        position: u64,
+        count: u32,
+    ) -> Result<Option<BlockReceipt>, QueryError> {
         if !(1..=MAX_ENVELOPE_OPERATIONS).contains(&(count as usize)) {
             return Err(QueryError::Invalid(format!(
                 "count is {count}, expected 1 to {MAX_ENVELOPE_OPERATIONS}"
             )));
         }
         let read_receipt = || {
-            let Some(height) = self.chain.find_height_by_position(position)? else { return Ok(None) };
-            let finality = self.chain.read_finality_proof(height)?;
+            let Some(height) = log.find_height_by_position(position)? else { return Ok(None) };
+            let finality = log.read_finality_proof(height)?;
             let first_index = (position - finality.header.first_position) as u32;
             let indexes = (first_index..finality.header.entry_count.min(first_index + count)).collect();
-            self.chain.read_receipt(indexes, finality).map(Some)
+            log.read_receipt(indexes, finality).map(Some)
         };
         match read_receipt() {
             Ok(None) => Err(QueryError::NotFound(format!("position {position} is not final"))),
@@ -124,12 +139,13 @@ impl Replica {
     /// Adds one receipt for each block. `found` is sorted by position.
     fn add_receipts(
         &self,
+        log: LogView,
         mut found: &[(u64, TransferId)],
         known_heights: &HeightSet,
         answer: &mut LookupAnswer,
     ) {
         while let Some(&(_, id)) = found.first() {
-            let answered_count = match self.read_receipt(found, known_heights) {
+            let answered_count = match self.read_receipt(log, found, known_heights) {
                 Ok(Some(receipt)) => {
                     let end_position = receipt.finality.header.get_end_position();
                     answer.receipts.push(receipt);
@@ -147,13 +163,14 @@ impl Replica {
     /// Returns the receipt of the first position of `found` and of the others in its block.
     fn read_receipt(
         &self,
+        log: LogView,
         found: &[(u64, TransferId)],
         known_heights: &HeightSet,
     ) -> Result<Option<BlockReceipt>, StorageError> {
-        let Some(height) = self.chain.find_height_by_position(found[0].0)? else { return Ok(None) };
+        let Some(height) = log.find_height_by_position(found[0].0)? else { return Ok(None) };
         let finality = match known_heights.contains(height) {
-            true => FinalityProof::new_omitted(self.chain.read_header(height)?),
-            false => self.chain.read_finality_proof(height)?,
+            true => FinalityProof::new_omitted(log.read_header(height)?),
+            false => log.read_finality_proof(height)?,
         };
         let header = &finality.header;
         let positions = found.iter().map(|(position, _)| *position);
@@ -161,6 +178,41 @@ impl Replica {
             .take_while(|position| *position < header.get_end_position())
             .map(|position| (position - header.first_position) as u32);
         let indexes = BlockReceipt::add_adjacent_indexes(indexes, header.entry_count);
-        self.chain.read_receipt(indexes, finality).map(Some)
+        log.read_receipt(indexes, finality).map(Some)
     }
+}
+
+/// Adds to `answer` what the archives show about the ascending `ids` in `gaps`. Returns the ids that have no outcome there.
+fn search_archives(
+    log: LogView,
+    gaps: &[RangeInclusive<u64>],
+    ids: Vec<TransferId>,
+    answer: &mut LookupAnswer,
+) -> Vec<TransferId> {
+    // For each id without an outcome so far, whether each range that could not be searched is lost for good.
+    let mut are_losses_permanent = BTreeMap::from_iter(ids.into_iter().map(|id| (id, Vec::new())));
+    for (gap, archive) in gaps.iter().zip(log.archive.into_iter().cycle()) {
+        let ids = Vec::from_iter(are_losses_permanent.keys().copied());
+        let Ok(remaining_ids) = archive.find_outcomes(gap, &ids, &mut answer.receipts) else {
+            are_losses_permanent.values_mut().for_each(|losses| losses.push(false));
+            continue;
+        };
+        let is_permanent = |heights| matches!(log.explain_absence(heights), StorageError::NotHeld { .. });
+        are_losses_permanent.retain(|id, losses| {
+            remaining_ids
+                .get(id)
+                .map(|unarchived| losses.extend(unarchived.iter().map(is_permanent)))
+                .is_some()
+        });
+    }
+    let mut absent_ids = Vec::new();
+    for (id, losses) in are_losses_permanent {
+        if losses.is_empty() {
+            absent_ids.push(id);
+            continue;
+        }
+        answer.pruned.extend(losses.iter().all(|is_permanent| *is_permanent).then_some(id));
+        answer.unavailable.push(id);
+    }
+    absent_ids
 }

@@ -13,7 +13,7 @@ use attestlog_types::state::BalanceProof;
 use attestlog_types::wire::{Answer, BlockSelector, MAX_ACCOUNT_IDS, Query, QueryError, QueryReply};
 use attestlog_types::{Account, Certificate, FinalityProof, Hash, Header, HeightSet, NodeIndex, Phase, Vote};
 
-use crate::Replica;
+use crate::{LogView, Replica};
 
 const MAX_BLOCKS_REPLY_BYTES: usize = 8 << 20;
 /// A state that nobody has read for this long is released.
@@ -46,27 +46,44 @@ impl Replica {
         query: &Query,
         now_us: u64,
     ) -> Result<QueryReply, QueryError> {
+        self.answer_query_with(self.get_local_log(), requester, query, now_us)
+    }
+
+    fn get_local_log(&self) -> LogView<'_> {
+        LogView { chain: &self.chain, archive: None }
+    }
+
+    /// Like `answer_query_from`, and takes old blocks from `log`.
+    pub fn answer_query_with(
+        &self,
+        log: LogView,
+        requester: Requester,
+        query: &Query,
+        now_us: u64,
+    ) -> Result<QueryReply, QueryError> {
         let (head, answer) = match query {
             Query::Account { id, with_proof } => self.read_account(*id, *with_proof)?,
             Query::Accounts { ids, certificate } => return self.prove_accounts(ids, certificate.as_deref()),
-            Query::HeaderConfirmations { height } => (self.chain.get_head(), self.confirm_header(*height)?),
+            Query::HeaderConfirmations { height } => {
+                (self.chain.get_head(), self.confirm_header(log, *height)?)
+            }
             Query::EpochConfirmations { nonce } => (self.chain.get_head(), self.confirm_epoch(nonce)),
             Query::AccountDenials(request) => self.deny_account(request)?,
-            Query::Lookup { ids } => self.look_up_ids(ids, &HeightSet::default())?,
-            Query::CompactLookup { ids, known_heights } => self.look_up_ids(ids, known_heights)?,
+            Query::Lookup { ids } => self.look_up_ids(log, ids, &HeightSet::default())?,
+            Query::CompactLookup { ids, known_heights } => self.look_up_ids(log, ids, known_heights)?,
             Query::Fact { subject, height, with_signature } => {
                 self.state_fact(*subject, *height, *with_signature)?
             }
             Query::Entries { position, count } => {
-                let receipt = self.read_entries(*position, *count)?;
+                let receipt = self.read_entries(log, *position, *count)?;
                 (self.chain.get_head(), Answer::Entries(receipt.map(Box::new)))
             }
             Query::Finality(selector) => {
-                let proof = self.read_finality_proof(self.resolve_selector(*selector)?)?;
+                let proof = self.read_finality_proof(log, self.resolve_selector(log, *selector)?)?;
                 (self.chain.get_head(), Answer::Finality(Box::new(proof)))
             }
             Query::Blocks { from_height, max_bytes, .. } => {
-                let answer = self.read_blocks(*from_height, *max_bytes as usize)?;
+                let answer = self.read_blocks(log, *from_height, *max_bytes as usize)?;
                 (self.chain.get_head(), answer)
             }
             Query::Signer { public_key } => self.read_ledger(|ledger, head| {
@@ -86,7 +103,10 @@ impl Replica {
                 })?;
                 (
                     head,
-                    Answer::StateManifest { manifest, finality: Box::new(self.read_finality_proof(height)?) },
+                    Answer::StateManifest {
+                        manifest,
+                        finality: Box::new(self.read_finality_proof(self.get_local_log(), height)?),
+                    },
                 )
             }
             Query::StateChunk { height, index } => {
@@ -103,15 +123,15 @@ impl Replica {
                 return Ok(QueryReply { height: 0, answer: Answer::EpochProofs(proofs) });
             }
             Query::BoundaryLink { height } => {
-                let read_header = |height| self.chain.read_header(height).map_err(|error| error.to_string());
+                let read_header = |height| log.read_header(height).map_err(|error| error.to_string());
                 let link = self.get_membership().epochs.link_to_boundary(*height, read_header);
                 (self.chain.get_head(), Answer::Finality(Box::new(link.map_err(QueryError::Unavailable)?)))
             }
             Query::RenewalSignature { height, proof } => {
-                (self.chain.get_head(), self.sign_renewal(*height, proof.as_deref())?)
+                (self.chain.get_head(), self.sign_renewal(log, *height, proof.as_deref())?)
             }
             Query::HeaderPath { height, last_height } => {
-                (self.chain.get_head(), self.read_header_path(*height, *last_height)?)
+                (self.chain.get_head(), self.read_header_path(log, *height, *last_height)?)
             }
             Query::Renewal { .. } => {
                 return Err(QueryError::Invalid("only a gateway collects a renewal".into()));
@@ -188,12 +208,16 @@ impl Replica {
         let Some(path) = path else {
             return Ok((head, Answer::Account { account, proof: None, terms_proof }));
         };
-        let proof = BalanceProof { finality: self.read_finality_proof(head.height)?, account: path };
+        let proof = BalanceProof {
+            finality: self.read_finality_proof(self.get_local_log(), head.height)?,
+            account: path,
+        };
         Ok((head, Answer::Account { account, proof: Some(Box::new(proof)), terms_proof }))
     }
 
-    fn confirm_header(&self, height: u64) -> Result<Answer, QueryError> {
-        let header = self.read_finality_proof(self.resolve_selector(BlockSelector::Height(height))?)?.header;
+    fn confirm_header(&self, log: LogView, height: u64) -> Result<Answer, QueryError> {
+        let header =
+            self.read_finality_proof(log, self.resolve_selector(log, BlockSelector::Height(height))?)?.header;
         let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
         let confirmation = committee
             .is_verifier(self.node)
@@ -249,7 +273,11 @@ impl Replica {
         })?;
         let (height, proof) = proven?;
         let is_known = final_vote.is_some_and(|vote| vote.height == height);
-        let finality = if is_known { None } else { Some(Box::new(self.read_finality_proof(height)?)) };
+        let finality = if is_known {
+            None
+        } else {
+            Some(Box::new(self.read_finality_proof(self.get_local_log(), height)?))
+        };
         Ok(QueryReply { height, answer: Answer::Accounts { proof, finality } })
     }
 
@@ -277,31 +305,30 @@ impl Replica {
         Ok(certificate.vote)
     }
 
-    fn read_blocks(&self, from_height: u64, max_bytes: usize) -> Result<Answer, QueryError> {
+    fn read_blocks(&self, log: LogView, from_height: u64, max_bytes: usize) -> Result<Answer, QueryError> {
         if from_height == 0 {
             return Err(QueryError::Invalid("from_height is 0, and the first block has height 1".into()));
         }
         if from_height > self.chain.get_head().height {
             return Ok(Answer::Blocks { blocks: Vec::new(), finality: None });
         }
-        let blocks = self
-            .chain
+        let blocks = log
             .read_encoded_blocks(from_height, max_bytes.min(MAX_BLOCKS_REPLY_BYTES))
             .map_err(|error| self.describe_storage_error(error))?;
-        let finality = self.read_finality_proof(from_height + blocks.len() as u64 - 1)?;
+        let finality = self.read_finality_proof(log, from_height + blocks.len() as u64 - 1)?;
         Ok(Answer::Blocks { blocks, finality: Some(Box::new(finality)) })
     }
 
-    pub(crate) fn read_final_header(&self, height: u64) -> Result<Header, QueryError> {
-        let height = self.resolve_selector(BlockSelector::Height(height))?;
-        self.chain.read_header(height).map_err(|error| self.describe_storage_error(error))
+    pub(crate) fn read_final_header(&self, log: LogView, height: u64) -> Result<Header, QueryError> {
+        let height = self.resolve_selector(log, BlockSelector::Height(height))?;
+        log.read_header(height).map_err(|error| self.describe_storage_error(error))
     }
 
-    fn read_finality_proof(&self, height: u64) -> Result<FinalityProof, QueryError> {
+    fn read_finality_proof(&self, log: LogView, height: u64) -> Result<FinalityProof, QueryError> {
         if height == 0 {
             return Ok(FinalityProof::new_genesis(&self.genesis));
         }
-        self.chain.read_finality_proof(height).map_err(|error| self.describe_storage_error(error))
+        log.read_finality_proof(height).map_err(|error| self.describe_storage_error(error))
     }
 
     fn describe_storage_error(&self, error: StorageError) -> QueryError {
@@ -322,7 +349,7 @@ impl Replica {
         }
     }
 
-    fn resolve_selector(&self, selector: BlockSelector) -> Result<u64, QueryError> {
+    fn resolve_selector(&self, log: LogView, selector: BlockSelector) -> Result<u64, QueryError> {
         let head = self.chain.get_head();
         let (is_final, height, subject) = match selector {
             BlockSelector::Latest => return Ok(head.height),
@@ -331,17 +358,15 @@ impl Replica {
             }
             BlockSelector::Position(position) => (
                 position < head.get_end_position(),
-                self.chain.find_height_by_position(position),
+                log.find_height_by_position(position),
                 format!("position {position}"),
             ),
             BlockSelector::TimeUs(time_us) if time_us < self.genesis.timestamp_us => {
                 return Err(QueryError::Invalid(format!("time {time_us} us is before the genesis")));
             }
-            BlockSelector::TimeUs(time_us) => (
-                time_us < head.timestamp_us,
-                self.chain.find_height_by_time(time_us),
-                format!("time {time_us} us"),
-            ),
+            BlockSelector::TimeUs(time_us) => {
+                (time_us < head.timestamp_us, log.find_height_by_time(time_us), format!("time {time_us} us"))
+            }
         };
         if !is_final {
             return Err(QueryError::NotFound(format!(

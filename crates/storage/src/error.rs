@@ -50,6 +50,10 @@ pub enum StorageError {
     /// The caller broke the documented contract of a method.
     #[error("{0}")]
     InvalidArgument(String),
+
+    /// A read of a block that the log lacks has failed in the node's archives too. A retry may succeed.
+    #[error("{0}")]
+    Archive(String),
 }
 
 impl StorageError {

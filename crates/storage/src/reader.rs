@@ -195,11 +195,22 @@ impl LogReader {
     /// `id` is not found and a block that could hold it is missing, the result is an error. That error is a
     /// [permanent absence](Self::is_permanent_absence) only if it is one for every such block.
     pub fn find_id(&self, id: &TransferId) -> Result<Option<u64>> {
+        self.search_id(id, &mut Vec::new())
+    }
+
+    /// Like [`Self::find_id`]. With an error, `unsearched_heights` are the blocks that could hold `id` and were not searched.
+    pub fn search_id(
+        &self,
+        id: &TransferId,
+        unsearched_heights: &mut Vec<RangeInclusive<u64>>,
+    ) -> Result<Option<u64>> {
         let window_us = self.log.genesis.get_id_window_us(id);
         'search: loop {
             let plan = self.plan_id_search(&window_us);
             for height in plan.unsealed_heights {
-                let block = self.read_block(height)?;
+                let block = self
+                    .read_block(height)
+                    .inspect_err(|_| *unsearched_heights = vec![1..=self.get_final_height()])?;
                 let mut entries = block.get_body().get_operations().iter().zip(block.get_results());
                 if let Some(index) =
                     entries.position(|(operation, result)| operation.id == *id && result.is_outcome())
@@ -208,12 +219,16 @@ impl LogReader {
                 }
             }
             let mut errors = Vec::from_iter(plan.gap_error);
+            *unsearched_heights = plan.gaps;
             for segment in plan.segments {
                 match self.log.try_segment(segment, || self.find_id_in_segment(segment, id)) {
                     Ok(None) => continue 'search,
                     Ok(Some(None)) => {}
                     Ok(Some(position)) => return Ok(position),
-                    Err(error) => errors.push(error),
+                    Err(error) => {
+                        unsearched_heights.push(segment.range.get_heights());
+                        errors.push(error);
+                    }
                 }
             }
             return errors
@@ -404,6 +419,7 @@ impl LogReader {
                 .take_while(|segment| segment.range.first_timestamp_us <= end_us)
                 .copied()
                 .collect(),
+            gaps: gaps.into_iter().map(|(heights, _)| heights).collect(),
             gap_error: gap_height.map(|height| state.explain_absence(height)),
         }
     }
@@ -422,5 +438,6 @@ impl LogReader {
 struct IdSearchPlan {
     unsealed_heights: Vec<u64>,
     segments: Vec<Segment>,
+    gaps: Vec<RangeInclusive<u64>>,
     gap_error: Option<StorageError>,
 }

@@ -100,6 +100,11 @@ impl LogReader {
         self.log.state.write().archived = heights;
     }
 
+    /// Returns the heights that the log does not expect to get again.
+    pub fn list_abandoned_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        self.log.state.read().list_abandoned_ranges()
+    }
+
     pub fn get_accepted_losses(&self) -> Vec<RangeInclusive<u64>> {
         self.log.state.read().policy.accepted_losses.clone()
     }

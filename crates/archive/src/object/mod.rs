@@ -2,6 +2,7 @@
 
 mod contents;
 mod encoder;
+mod entries;
 mod ranged;
 mod verification;
 

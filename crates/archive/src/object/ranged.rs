@@ -133,7 +133,7 @@ impl<'a> BlockObject<'a> {
         Ok(FinalityProof { header, descendants: frame.headers[1..].to_vec(), certificate })
     }
 
-    fn read_sections(&self, sections: &[Section]) -> Result<Vec<Bytes>> {
+    pub(super) fn read_sections(&self, sections: &[Section]) -> Result<Vec<Bytes>> {
         let parts = self.read_ranges(sections.iter().map(Section::get_range))?;
         sections.iter().zip(&parts).try_for_each(|(section, bytes)| self.check_section(section, bytes))?;
         Ok(parts)

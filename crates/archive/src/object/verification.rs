@@ -97,7 +97,7 @@ impl BlockObject<'_> {
         })
     }
 
-    fn decode_blocks(
+    pub(super) fn decode_blocks(
         &self,
         span: &Span,
         headers: &[Header],

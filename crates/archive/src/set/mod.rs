@@ -3,7 +3,9 @@
 //! The node runs one [`Archiver`] for each archive on a thread of its own, so that an archive that hangs delays no other.
 
 mod archiver;
+mod history_runs;
 mod inventory;
+mod log_reads;
 mod reads;
 mod record;
 mod status;
@@ -24,6 +26,7 @@ use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 pub use self::archiver::Archiver;
+pub use self::log_reads::FoundOutcomes;
 pub use self::reads::CheckedReads;
 use self::record::Record;
 pub use self::status::{ArchiveStatus, Condition};

@@ -60,7 +60,13 @@ impl ArchiveSet {
         loop {
             let search = Search::new(self, epochs, &archives);
             let (mut objects, unarchived) = search.find_objects(&heights, coordinate, &values)?;
-            objects.retain(|object| coordinate.overlaps_range(&object.name.range, &values));
+            // A time may lie between two objects, and then belongs to the last block of the first.
+            let is_time = matches!(coordinate, Coordinate::TimeUs) && values.start() == values.end();
+            let earlier_count =
+                objects.partition_point(|it| coordinate.get_span(&it.name.range).start <= *values.start());
+            let earlier = earlier_count.checked_sub(1).filter(|_| is_time).map(|index| objects[index].name);
+            objects
+                .retain(|it| Some(it.name) == earlier || coordinate.overlaps_range(&it.name.range, &values));
             let results = map_concurrently(&objects, |CheckedObject { archive, name, .. }| {
                 Ok((*name, read(name, &BlockObject::open(archive, name)?)?))
             });

@@ -2,16 +2,18 @@
 
 use std::ops::Range;
 
-use attestlog_history::{FinalLog, HistoryError, HistoryIndex, LostRange, Result};
-use attestlog_replica::Replica;
+use attestlog_history::{FinalLog, HistoryError, HistoryIndex, LostRange, Result, RunArchive};
+use attestlog_replica::{LogView, Replica};
 use attestlog_storage::{HeldRange, StorageError};
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{Account, Entry, Header};
 
-use crate::shared::Shared;
+use crate::archive_access::ArchiveAccess;
 
 pub struct PublishedLog<'a> {
     replica: &'a Replica,
+    log: LogView<'a>,
+    access: &'a ArchiveAccess<'a>,
 }
 
 /// Final blocks that the node's disk lacks.
@@ -21,8 +23,8 @@ struct Gap {
 }
 
 impl<'a> PublishedLog<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
-        Self { replica: &shared.replica }
+    pub fn new(access: &'a ArchiveAccess<'a>) -> Self {
+        Self { replica: &access.shared.replica, log: access.get_log(), access }
     }
 
     /// Returns the number of final blocks above the pruned ones with entries that `index` lacks.
@@ -62,17 +64,54 @@ impl<'a> PublishedLog<'a> {
         gaps.filter(|gap| !gap.heights.is_empty()).collect()
     }
 
-    fn list_lost_gaps(&self) -> impl Iterator<Item = Gap> {
-        let reader = self.replica.chain.get_reader();
-        let is_lost =
-            |gap: &Gap| reader.is_permanent_absence(&StorageError::NotHeld { height: gap.heights.end - 1 });
-        self.list_gaps().into_iter().filter(is_lost)
+    /// The bounds of a loss next to archived blocks come from their headers.
+    fn list_lost_gaps(&self) -> Result<Vec<Gap>> {
+        let read_header =
+            |height| self.log.read_header(height).map_err(|error| HistoryError::Log(error.to_string()));
+        let mut lost_gaps = Vec::new();
+        for gap in self.list_gaps() {
+            for lost in self.log.select_lost_heights(&(gap.heights.start..=gap.heights.end - 1)) {
+                let (heights, mut bounds) = (*lost.start()..lost.end() + 1, gap.bounds.clone());
+                if heights.start > gap.heights.start {
+                    // Blocks that await their backfill show no bound.
+                    let Some(before) = self
+                        .is_archived(heights.start - 1)
+                        .then(|| read_header(heights.start - 1))
+                        .transpose()?
+                    else {
+                        continue;
+                    };
+                    (bounds.positions.start, bounds.times_us.start) =
+                        (before.get_end_position(), before.timestamp_us);
+                }
+                if heights.end < gap.heights.end {
+                    let Some(after) =
+                        self.is_archived(heights.end).then(|| read_header(heights.end)).transpose()?
+                    else {
+                        continue;
+                    };
+                    (bounds.positions.end, bounds.times_us.end) = (after.first_position, after.timestamp_us);
+                }
+                lost_gaps.push(Gap { heights, bounds });
+            }
+        }
+        Ok(lost_gaps)
+    }
+
+    fn is_archived(&self, height: u64) -> bool {
+        self.log
+            .chain
+            .get_reader()
+            .get_archived_heights()
+            .stored
+            .iter()
+            .any(|stored| stored.contains(&height))
     }
 
     fn convert_error(&self, error: StorageError) -> HistoryError {
         let lost_gap = match error {
             StorageError::NotHeld { height } => {
-                self.list_lost_gaps().find(|gap| gap.heights.contains(&height))
+                self.list_lost_gaps().into_iter().flatten().find(|gap| gap.heights.contains(&height))
             }
             _ => None,
         };
@@ -88,7 +127,7 @@ impl<'a> PublishedLog<'a> {
         let height = height.map_err(|error| self.convert_error(error))?;
         let height =
             height.ok_or_else(|| HistoryError::Log(format!("this node does not hold {}", subject())))?;
-        self.replica.chain.read_header(height).map_err(|error| self.convert_error(error))
+        self.log.read_header(height).map_err(|error| self.convert_error(error))
     }
 }
 
@@ -103,41 +142,43 @@ impl FinalLog for PublishedLog<'_> {
 
     fn list_held_ranges(&self) -> Vec<Range<u64>> {
         let reader = self.replica.chain.get_reader();
-        let (ranges, pruned_height) = (reader.get_ranges(), reader.get_pruned_height());
-        let retained = ranges.iter().filter(|range| range.last_height > pruned_height);
+        let discarded_height = if self.log.archive.is_some() { 0 } else { reader.get_pruned_height() };
+        let retained = reader.get_ranges().into_iter().filter(|range| range.last_height > discarded_height);
         retained.map(|range| range.first_position..range.end_position).collect()
     }
 
     fn list_lost_ranges(&self) -> Result<Vec<LostRange>> {
-        Ok(self.list_lost_gaps().map(|gap| gap.bounds).collect())
+        Ok(self.list_lost_gaps()?.into_iter().map(|gap| gap.bounds).collect())
     }
 
     fn get_pruned_position(&self) -> u64 {
-        match self.replica.chain.get_reader().get_pruned_height() {
-            0 => 0,
-            _ => self.list_held_ranges().first().map_or(0, |oldest| oldest.start),
-        }
+        let reader = self.replica.chain.get_reader();
+        let height =
+            if self.log.archive.is_some() { reader.get_expired_height() } else { reader.get_pruned_height() };
+        let oldest = reader.get_ranges().into_iter().find(|range| range.last_height > height);
+        oldest.filter(|_| height > 0).map_or(0, |oldest| oldest.first_position)
     }
 
     fn visit_entries(&self, positions: Range<u64>, visit: &mut dyn FnMut(u64, &Entry)) -> Result<()> {
-        self.replica.chain.visit_entries(positions, visit).map_err(|error| self.convert_error(error))
+        self.log.visit_entries(positions, visit).map_err(|error| self.convert_error(error))
     }
 
     fn read_entries(&self, positions: &[u64]) -> Result<Vec<LoggedEntry>> {
-        self.replica.chain.read_entries(positions).map_err(|error| self.convert_error(error))
+        self.log.read_entries(positions).map_err(|error| self.convert_error(error))
     }
 
     fn read_header_at(&self, position: u64) -> Result<Header> {
-        self.read_header(self.replica.chain.find_height_by_position(position), || {
-            format!("position {position}")
-        })
+        self.read_header(self.log.find_height_by_position(position), || format!("position {position}"))
     }
 
     fn find_header_by_time(&self, time_us: u64) -> Result<Option<Header>> {
-        let read_header = || {
-            self.read_header(self.replica.chain.find_height_by_time(time_us), || format!("time {time_us} us"))
-        };
+        let read_header =
+            || self.read_header(self.log.find_height_by_time(time_us), || format!("time {time_us} us"));
         (time_us >= self.replica.genesis.timestamp_us).then(read_header).transpose()
+    }
+
+    fn get_archive(&self) -> Option<&dyn RunArchive> {
+        self.log.archive.map(|_| self.access as _)
     }
 
     fn get_generation(&self) -> u64 {

@@ -91,16 +91,25 @@ impl<S: Copy> IdIndex<S> {
         read_page: impl Fn(S) -> Result<P, E>,
     ) -> Result<Vec<u64>, E> {
         let hash = hash_id(self.key, id);
-        let first_page = self.pages.partition_point(|page| page.last_hash < hash);
         let mut entry_offsets = Vec::new();
-        for page in self.pages[first_page..].iter().take_while(|page| page.first_hash <= hash) {
-            for item in read_page(page.section)?.as_ref().as_chunks::<N>().0 {
+        for page in self.select_pages(hash) {
+            for item in read_page(page)?.as_ref().as_chunks::<N>().0 {
                 if item[3..] == hash.to_le_bytes()[..N - 3] {
                     entry_offsets.push(u32::from_le_bytes([item[0], item[1], item[2], 0]).into());
                 }
             }
         }
         Ok(entry_offsets)
+    }
+
+    /// Yields the pages that [`Self::find_candidates`] reads for `id`.
+    pub fn iter_pages(&self, id: &[u8; 16]) -> impl Iterator<Item = S> + use<'_, S> {
+        self.select_pages(hash_id(self.key, id))
+    }
+
+    fn select_pages(&self, hash: u32) -> impl Iterator<Item = S> {
+        let pages = &self.pages[self.pages.partition_point(|page| page.last_hash < hash)..];
+        pages.iter().take_while(move |page| page.first_hash <= hash).map(|page| page.section)
     }
 
     pub fn get_sections(&self) -> impl Iterator<Item = S> {
