@@ -59,7 +59,7 @@ impl ArchiveSettings {
     }
 
     /// Returns the pause between two listings of an archive.
-    fn get_poll_interval(&self) -> Duration {
+    pub fn get_poll_interval(&self) -> Duration {
         (self.get_period() / 4).clamp(*POLL_INTERVALS.start(), *POLL_INTERVALS.end())
     }
 }
