@@ -86,7 +86,7 @@ impl AsRef<ApiState> for ApiState {
 #[derive(OpenApi)]
 #[openapi(
     info(title = "attestlog", description = "A replicated payment log with verifiable receipts."),
-    components(schemas(Problem))
+    components(schemas(Problem, crate::json::AccountFields))
 )]
 struct BaseDescription;
 
@@ -108,7 +108,7 @@ pub fn create_extended_router(
         .split_for_parts();
     describe_tokens_and_errors(&mut description);
     let mut description = serde_json::to_value(description).expect("the description has only string keys");
-    constraints::add_statement_fields(&mut description);
+    constraints::add_optional_fields(&mut description);
     constraints::add_constraints(&mut description);
     let description = Bytes::from(description.to_string());
     // One synchronous layer for both jobs: axum clones and boxes every layer for each request.

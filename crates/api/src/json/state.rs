@@ -11,26 +11,26 @@ use super::{Decimal, Hex, SignedDecimal, Time};
 #[derive(Debug, Serialize, ToSchema)]
 pub struct AccountFields {
     #[schema(value_type = String)]
-    pub(crate) currency: Currency,
+    currency: Currency,
     /// Minor units in decimal. Negative only for an issuer, or with an overdraft.
-    pub(crate) balance: String,
+    balance: String,
     /// The sum of the open holds that debit the account.
-    pub(crate) held: Decimal,
+    held: Decimal,
     /// `balance` minus `held`.
-    pub(crate) available: String,
+    available: String,
     /// Null for an issuer without a minimum.
     #[schema(required)]
-    pub(crate) min_balance: Option<SignedDecimal>,
+    min_balance: Option<SignedDecimal>,
     /// Null without a maximum.
     #[schema(required)]
-    pub(crate) max_balance: Option<Decimal>,
+    max_balance: Option<Decimal>,
     /// `wallet` or `issuer`.
-    pub(crate) kind: &'static str,
+    kind: &'static str,
     /// True if debits, credits or both are frozen.
-    pub(crate) frozen: bool,
+    frozen: bool,
     /// `debit`, `credit` or `both`. Null unless `frozen`.
     #[schema(required)]
-    pub(crate) frozen_direction: Option<&'static str>,
+    frozen_direction: Option<&'static str>,
 }
 
 impl From<&AccountState> for AccountFields {

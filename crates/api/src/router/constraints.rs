@@ -26,13 +26,21 @@ pub(super) fn add_constraints(value: &mut Value) {
     }
 }
 
-/// Adds the fields of accounts and holds to a statement as optional ones, which utoipa cannot derive.
-pub(super) fn add_statement_fields(description: &mut Value) {
+/// Adds the fields of accounts and holds to a statement and a balance as optional ones, which utoipa cannot derive.
+pub(super) fn add_optional_fields(description: &mut Value) {
     let schemas = &mut description["components"]["schemas"];
-    let get_fields = |name| schemas.get(name)?["properties"].as_object().cloned();
-    let fields = ["AccountFields", "HoldFields"].map(get_fields);
-    if let Some(Value::Object(properties)) = schemas.pointer_mut("/StatementDocument/properties") {
-        properties.extend(fields.into_iter().flatten().flatten());
+    let get_fields =
+        |name| schemas.get(name).and_then(|it| it["properties"].as_object().cloned()).unwrap_or_default();
+    let [account, hold] = ["AccountFields", "HoldFields"].map(get_fields);
+    for (name, fields) in
+        [("StatementDocument", account.clone()), ("StatementDocument", hold), ("AccountBalance", account)]
+    {
+        if let Some(Value::Object(properties)) = schemas.pointer_mut(&format!("/{name}/properties")) {
+            properties.extend(fields);
+        }
+    }
+    if let Some(Value::Array(required)) = schemas.pointer_mut("/AccountBalance/required") {
+        required.extend(["currency", "balance"].map(Value::from));
     }
 }
 

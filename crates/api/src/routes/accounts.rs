@@ -12,7 +12,7 @@ use super::freshness::{is_fresh, resolve_min_height};
 use super::{ReadClass, acquire_slot_at, run_read_in_background};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
-use crate::json::{AccountFields, Decimal, Hex, SignedDecimal, Time, encode_epoch_proofs};
+use crate::json::{AccountFields, Decimal, Hex, Time, encode_epoch_proofs};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
 
@@ -20,38 +20,9 @@ use crate::{ApiState, Problem};
 #[derive(Serialize, ToSchema)]
 pub(super) struct AccountBalance {
     id: Decimal,
-    #[schema(value_type = String)]
-    currency: Currency,
-    /// Minor units in decimal. Negative only for an issuer, or with an overdraft.
-    balance: String,
-    /// The sum of the open holds that debit the account.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    held: Option<Decimal>,
-    /// `balance` minus `held`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    available: Option<String>,
-    /// Null for an issuer without a minimum.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<SignedDecimal>)]
-    min_balance: Option<Option<SignedDecimal>>,
-    /// Null without a maximum.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Decimal>)]
-    max_balance: Option<Option<Decimal>>,
-    /// `wallet` or `issuer`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    kind: Option<&'static str>,
-    /// True if debits, credits or both are frozen.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(nullable = false)]
-    frozen: Option<bool>,
-    /// `debit`, `credit` or `both`. Null unless `frozen`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    frozen_direction: Option<Option<&'static str>>,
+    #[serde(flatten)]
+    #[schema(ignore)]
+    fields: BalanceFields,
     /// With `at`, that of the last block up to that time.
     height: u64,
     /// That block's time.
@@ -73,39 +44,15 @@ pub(super) struct AccountBalance {
     terms_proof: Option<Hex>,
 }
 
-impl AccountBalance {
-    fn new(id: u64, currency: Currency, balance: String, height: u64) -> Self {
-        Self {
-            id: Decimal(id),
-            currency,
-            balance,
-            held: None,
-            available: None,
-            min_balance: None,
-            max_balance: None,
-            kind: None,
-            frozen: None,
-            frozen_direction: None,
-            height,
-            timestamp: None,
-            proof: None,
-            epoch_proofs: None,
-            terms_proof: None,
-        }
-    }
-
-    fn from_fields(id: u64, fields: AccountFields, height: u64) -> Self {
-        Self {
-            held: Some(fields.held),
-            available: Some(fields.available),
-            min_balance: Some(fields.min_balance),
-            max_balance: Some(fields.max_balance),
-            kind: Some(fields.kind),
-            frozen: Some(fields.frozen),
-            frozen_direction: Some(fields.frozen_direction),
-            ..Self::new(id, fields.currency, fields.balance, height)
-        }
-    }
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum BalanceFields {
+    Current(AccountFields),
+    Past {
+        #[schema(value_type = String)]
+        currency: Currency,
+        balance: String,
+    },
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -163,10 +110,13 @@ pub(super) async fn get_account(
         Problem::new(StatusCode::NOT_FOUND, format!("account {id} does not exist")).with_height(reply.height)
     })?;
     Ok(Json(AccountBalance {
+        id: Decimal(id),
+        fields: BalanceFields::Current(AccountFields::from(&account)),
+        height: reply.height,
+        timestamp: None,
         epoch_proofs: with_proof.then(|| encode_epoch_proofs(&service.get_epochs(), known_epoch)).flatten(),
         proof: proof.filter(|_| with_proof).as_ref().map(Hex::encode_value),
         terms_proof: terms_proof.as_ref().map(Hex::encode_value),
-        ..AccountBalance::from_fields(id, AccountFields::from(&account), reply.height)
     }))
 }
 
@@ -188,6 +138,13 @@ async fn read_past_balance(
         let message = format!("account {id} did not exist at height {}", past.height);
         Problem::new(StatusCode::NOT_FOUND, message).with_height(past.height)
     })?;
-    let timestamp = Some(Time(past.timestamp_us));
-    Ok(AccountBalance { timestamp, ..AccountBalance::new(id, currency, balance.to_string(), past.height) })
+    Ok(AccountBalance {
+        id: Decimal(id),
+        fields: BalanceFields::Past { currency, balance: balance.to_string() },
+        height: past.height,
+        timestamp: Some(Time(past.timestamp_us)),
+        proof: None,
+        epoch_proofs: None,
+        terms_proof: None,
+    })
 }
