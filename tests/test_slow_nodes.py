@@ -7,10 +7,11 @@ import time
 from contextlib import contextmanager
 
 from playwright.sync_api import expect
-from test_web_page import sign_in, unfiltered_page  # noqa: F401
+from web_page import sign_in
 
 from harness.cluster import GATEWAY, wait_until
 
+pytest_plugins = ["web_page"]
 SYNC_DELAY_MS = 150
 STALL_SECONDS = 0.2
 TIMEOUT_SECONDS = 60
@@ -50,7 +51,7 @@ def stall_process(process_id):
         thread.join()
 
 
-def test_verifiers_with_slow_disks_are_named_until_they_recover(faulty_cluster, unfiltered_page):  # noqa: F811
+def test_verifiers_with_slow_disks_are_named_until_they_recover(faulty_cluster, unfiltered_page):
     # The quorum needs one of the slow verifiers.
     cluster, slow_names = faulty_cluster.start_cluster(stakes=[1] * 5), ["verifier-1", "verifier-3"]
     cluster.set_faults(slow_names, disk={"sync_delay_ms": SYNC_DELAY_MS})

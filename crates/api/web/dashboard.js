@@ -1,6 +1,6 @@
 // Renders the last replies of /v1/status and /v1/nodes. A figure that is no longer current is dimmed and has its age.
 
-import { createElement, formatNumber, getElement, setText } from "./common.js";
+import { createElement, createTable, formatNumber, getElement, setText } from "./common.js";
 import { Plot } from "./plot.js";
 
 /** A reply takes over 1 s while the server waits for a node that does not answer. */
@@ -10,6 +10,7 @@ const MAX_STALL_MS = 3_000;
 /** The rate is averaged over this interval, so that a 200 ms block cadence does not alias with the polling. */
 const RATE_INTERVAL_MS = 2_000;
 const VIEWS_PER_EPOCH = 10_000_000_000;
+const NODE_TITLES = ["Name", "Role", "Stake", "Height", "Delay", "State"];
 const STATE_CLASSES = { voting: "ok", ready: "ok", not_ready: "warning", unreachable: "error" };
 
 /** The last value from the server, and whether it is still current. */
@@ -34,11 +35,17 @@ class Observation {
 }
 
 /** By `data-source` of the cards. `head` is the last status that had the fields of the final head. */
-const observations = { status: new Observation(), head: new Observation(), nodes: new Observation() };
-const ratePlot = new Plot(getElement("rate-plot"), "", MAX_REPLY_AGE_MS);
-const latencyPlot = new Plot(getElement("latency-plot"), " ms", MAX_REPLY_AGE_MS);
+let observations;
+let ratePlot, latencyPlot;
 /** Oldest first, without a gap in the replies. */
-let recentHeads = [];
+let recentHeads;
+
+export function resetDashboard() {
+  observations = { status: new Observation(), head: new Observation(), nodes: new Observation() };
+  ratePlot = new Plot(getElement("rate-plot"), "", MAX_REPLY_AGE_MS);
+  latencyPlot = new Plot(getElement("latency-plot"), " ms", MAX_REPLY_AGE_MS);
+  recentHeads = [];
+}
 
 const formatShare = (stake, totalStake) => `${((100 * Number(stake)) / Number(totalStake)).toFixed(1)}%`;
 const hasQuorum = (survey) => BigInt(survey.voting_stake) >= BigInt(survey.quorum_stake);
@@ -59,6 +66,7 @@ export function recordStatus(outcome) {
 
 function recordHead(status) {
   setText("height", formatNumber(status.height));
+  getElement("height").href = `#/blocks/${status.height}`;
   setText("chain-head", status.chain_head);
   setText("entry-count", formatNumber(status.next_position));
   setText("block-time", `last block at ${status.timestamp.slice(11, 19)} UTC`);
@@ -88,7 +96,7 @@ export function recordNodes(outcome) {
   const rows = survey.nodes.map((node) => createNodeRow(node, survey.total_stake));
   const half = Math.ceil(rows.length / 2);
   const columns = rows.length > 8 ? [rows.slice(0, half), rows.slice(half)] : [rows];
-  getElement("nodes").replaceChildren(...columns.map(createNodeTable));
+  getElement("nodes").replaceChildren(...columns.map((rows) => createTable(NODE_TITLES, rows)));
 }
 
 function createNodeRow({ name, role, stake, state, height, problem, delay_us, yielding, slow }, totalStake) {
@@ -103,14 +111,6 @@ function createNodeRow({ name, role, stake, state, height, problem, delay_us, yi
     createElement("td", stateText, STATE_CLASSES[state]),
   );
   return row;
-}
-
-function createNodeTable(rows) {
-  const table = createElement("table", "");
-  const titles = ["Name", "Role", "Stake", "Height", "Delay", "State"];
-  table.createTHead().insertRow().append(...titles.map((title) => createElement("th", title)));
-  table.createTBody().append(...rows);
-  return table;
 }
 
 /** Returns a text if the server sees no new blocks. A node without a sequencer may be the only one that is cut off. */
