@@ -8,7 +8,7 @@ use attestlog_types::tables::{KeyFingerprint, KeyRecord, Resource};
 use attestlog_types::{Effect, Operation, Permissions, ResultCode, SignerIndex};
 
 use super::Interpreter;
-use super::usage::get_total_usage;
+use super::usage::{count_free_capacity, get_total_usage};
 use crate::store::StateStore;
 
 /// A renewal lasts this much longer than a key period, so the queue gains at most one copy of a key in this time.
@@ -19,6 +19,15 @@ const MIN_RENEWAL_RESERVE: u64 = 65_536;
 /// The filter and the manifest hold 2^33 keys. Only a `max_keys` above a third of this lets renewals reach it.
 fn get_max_queued_keys(protocol_version: u16) -> u64 {
     if protocol_version >= LARGE_KEY_QUEUE_VERSION { 7 << 30 } else { 7 << 29 }
+}
+
+/// The consecutive keys of one signer that the usage table does not count yet.
+#[derive(Clone, Copy)]
+pub(super) struct KeyReservation {
+    signer: SignerIndex,
+    key_count: u64,
+    /// The free capacity before those keys.
+    max_key_count: u64,
 }
 
 impl<S: StateStore> Interpreter<'_, S> {
@@ -46,13 +55,11 @@ impl<S: StateStore> Interpreter<'_, S> {
         if !results.iter().all(|result| result.is_outcome()) {
             return ControlFlow::Continue(None);
         }
-        if let Err(reason) = self.reserve_capacity(Resource::Keys, signer) {
+        if !self.reserve_key(signer) {
             results.fill(ResultCode::LinkedFailed);
-            results[0] = reason;
+            results[0] = ResultCode::CapacityExceeded;
             return ControlFlow::Break(());
         }
-        // The failure of the group does not revert the reservation.
-        self.group_undo.clear();
         let (position, deadline_ms) =
             (self.context.first_position + first_index as u64, self.get_key_deadline_ms());
         ControlFlow::Continue(Some(KeyRecord {
@@ -62,6 +69,30 @@ impl<S: StateStore> Interpreter<'_, S> {
             position,
             deadline_ms,
         }))
+    }
+
+    /// Returns false if the capacity is full. The failure of the group does not revert the reservation.
+    #[inline(always)]
+    fn reserve_key(&mut self, signer: SignerIndex) -> bool {
+        if self.key_reservation.is_some_and(|reservation| reservation.signer != signer) {
+            self.write_key_usage();
+        }
+        let reservation = self.key_reservation.get_or_insert_with(|| {
+            let max_key_count =
+                count_free_capacity(self.store, &self.context.capacity, Resource::Keys, signer);
+            KeyReservation { signer, key_count: 0, max_key_count }
+        });
+        let has_room = reservation.key_count < reservation.max_key_count;
+        reservation.key_count += u64::from(has_room);
+        has_room
+    }
+
+    /// Call it before the usage of keys is read or changed elsewhere.
+    #[inline(always)]
+    pub(super) fn write_key_usage(&mut self) {
+        if let Some(KeyReservation { signer, key_count: key_count @ 1.., .. }) = self.key_reservation.take() {
+            self.apply_usage(Resource::Keys, signer, key_count as i64);
+        }
     }
 
     /// Binds `key` although `operation`, which had `permissions` after its mask, stopped the group. A permission that
@@ -78,6 +109,7 @@ impl<S: StateStore> Interpreter<'_, S> {
             let required = operation.get_action().get_required_permissions();
             let denied = if permissions.contains(required) { Permissions::DEBIT_ISSUER } else { required };
             if operation.mask.contains(denied) {
+                self.write_key_usage();
                 return self.apply_usage(Resource::Keys, key.signer, -1);
             }
         }
@@ -88,6 +120,7 @@ impl<S: StateStore> Interpreter<'_, S> {
     /// capacity, since a key that is due lets its retry pay again.
     #[cold]
     fn renew_key(&mut self, key: KeyRecord, first: &Operation, signer: SignerIndex) {
+        self.write_key_usage();
         let (period_end_ms, max_keys) =
             (self.get_key_deadline_ms(), self.context.capacity.get_total(Resource::Keys));
         if self.context.protocol_version >= KEY_RENEWAL_VERSION

@@ -105,6 +105,7 @@ pub(crate) struct Interpreter<'a, S> {
     body: &'a BlockBody,
     /// The writes of the current group's earlier members.
     group_undo: Vec<GroupUndo>,
+    key_reservation: Option<keys::KeyReservation>,
     #[cfg(feature = "fault-injection")]
     fault: Option<(crate::ExecutionFault, ExecutionPath)>,
 }
@@ -129,6 +130,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
             genesis,
             body,
             group_undo: Vec::new(),
+            key_reservation: None,
             #[cfg(feature = "fault-injection")]
             fault: config.fault.clone().map(|fault| (fault, path)),
         };
@@ -195,6 +197,7 @@ impl<'a, S: StateStore> Interpreter<'a, S> {
                 }
             }
         }
+        self.write_key_usage();
     }
 
     fn revert_group(&mut self, results: &mut [ResultCode]) {

@@ -51,9 +51,9 @@ impl Bucket {
     /// Calls `visit` with the tag and the word of each cell.
     #[inline(always)]
     pub fn visit_cells(&self, mut visit: impl FnMut(u16, u32)) {
-        let tags = &self.tags[..self.get_length().min(BUCKET_CELLS)];
-        for (tags, words) in tags.chunks(LINE_WORDS).zip(&self.words) {
-            tags.iter().zip(words).for_each(|(tag, word)| visit(*tag, *word));
+        let words = self.words.as_flattened();
+        for index in 0..self.get_length().min(BUCKET_CELLS) {
+            visit(self.tags[index], words[index + usize::from(index >= LINE_WORDS)]);
         }
     }
 
@@ -61,12 +61,14 @@ impl Bucket {
     #[inline(always)]
     pub fn push_cell(&mut self, tag: u16, word: u32) -> bool {
         let length @ ..BUCKET_CELLS = self.get_length() else { return false };
-        (self.tags[length], self.tags[LENGTH_LANE]) = (tag, length as u16 + 1);
-        self.tags[CHECKSUM_LANE] ^= tag ^ (length ^ (length + 1)) as u16;
         let line_index = usize::from(length >= LINE_WORDS);
+        // The loads come first, so that they do not wait for the addresses of the stores.
+        let tag_checksum = self.tags[CHECKSUM_LANE] ^ tag ^ (length ^ (length + 1)) as u16;
         let line = &mut self.words[line_index];
-        line[length - line_index * LINE_WORDS] = word;
         line[LINE_WORDS] ^= word;
+        line[length.wrapping_sub(line_index * LINE_WORDS) % (LINE_WORDS + 1)] = word;
+        (self.tags[LENGTH_LANE], self.tags[CHECKSUM_LANE]) = (length as u16 + 1, tag_checksum);
+        self.tags[length] = tag;
         true
     }
 

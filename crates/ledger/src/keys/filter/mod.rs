@@ -76,7 +76,8 @@ impl KeyFilter {
     /// Starts loading the tags of `fingerprints`.
     pub fn prefetch_tags(&self, fingerprints: impl Iterator<Item = KeyFingerprint>) {
         let Some(table) = &self.table else { return };
-        let homes: Vec<_> = fingerprints.map(|key| table.get_home(self.hash_key(&key))).collect();
+        let mut homes = Vec::with_capacity(fingerprints.size_hint().1.unwrap_or(0));
+        homes.extend(fingerprints.map(|key| table.get_home(self.hash_key(&key))));
         let buckets = &table.buckets[..];
         homes.into_iter().for_each(|home| Bucket::prefetch_tags(buckets, home));
     }

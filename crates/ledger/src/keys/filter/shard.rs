@@ -164,9 +164,20 @@ impl ShardWriter<'_> {
     pub fn insert_cell(&mut self, hash: u32, page: u64) {
         let layout = self.layout;
         let word = (hash >> 16).wrapping_shl(layout.page_bits) | page as u32 & layout.get_page_mask();
-        if !layout.iter_probes(hash).any(|index| self.buckets[index].push_cell(hash as u16, word)) {
-            self.overflow.push_cell(hash, page);
+        if !self.buckets[layout.get_home(hash)].push_cell(hash as u16, word) {
+            self.displace_cell(hash, page, word);
         }
+    }
+
+    /// Inserts a cell whose home is full.
+    #[inline(never)]
+    fn displace_cell(&mut self, hash: u32, page: u64, word: u32) {
+        for index in self.layout.iter_probes(hash).skip(1) {
+            if self.buckets[index].push_cell(hash as u16, word) {
+                return;
+            }
+        }
+        self.overflow.push_cell(hash, page);
     }
 
     /// Fills this empty shard with those cells of another that are in `live_pages`, and returns their number.
