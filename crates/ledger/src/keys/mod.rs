@@ -6,8 +6,6 @@
 mod attachment;
 mod builder;
 mod capacity_view;
-#[cfg(test)]
-mod comparison;
 mod filter;
 mod hasher;
 mod run;
