@@ -9,7 +9,7 @@ use attestlog_catchup::{CatchUp, Resources};
 use attestlog_config::{ClusterDirectory, NodeConfig, get_worker_thread_count};
 use attestlog_consensus::Input;
 use attestlog_consensus::is_unsigned_amnesiac;
-use attestlog_driver::{Driver, NodeSettings, StateProbe};
+use attestlog_driver::{Driver, NodeSettings};
 use attestlog_ledger::{Ledger, LedgerConfig, StateError, check_address_space};
 use attestlog_network::{ClientLimits, ClientListener, DescriptorBudget, PeerNetwork, Runtimes};
 use attestlog_replica::{Executor, RecoveryError, Replica, recover_ledger};
@@ -116,9 +116,10 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     client_runtime.block_on(start_client_servers(&shared, directory, name, &config))?;
 
     let ledger_config = create_ledger_config(thread_count)?;
-    let probe = StateProbe::new(&shared.replica, &settings, shared.read_clocks().wall_us);
-    if probe.is_none() {
+    if should_load_state(&shared, &settings)? {
         load_state(&shared, directory, &ledger_config, &store.snapshots);
+    } else {
+        tracing::info!("the state on disk is too old to be worth loading");
     }
     let journal = Journal::start(&shared, store.writer)?;
     let thread_pool = create_thread_pool("verify", thread_count)?;
@@ -140,15 +141,6 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     shared.commit_heights.set_network(network.clone());
     start_clock(&shared, network.clone())?;
     start_catch_up_server(&shared, network.clone())?;
-    if let Some(probe) = probe {
-        if should_load_state(&shared, &network, &catch_up_events, probe, settings.probe.timeout_us) {
-            run_while_polling_runtime(&control_runtime, || {
-                load_state(&shared, directory, &ledger_config, &store.snapshots)
-            });
-        } else {
-            tracing::info!("the state on disk is too old to be worth loading");
-        }
-    }
     let loader_directory = directory.clone();
     let resources = Resources {
         replica: shared.replica.clone(),

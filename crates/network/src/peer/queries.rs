@@ -22,6 +22,7 @@ pub(super) const QUERY_BUDGET: Budget = Budget::new(4_000_000, 2_000_000);
 pub enum PeerQuery {
     EpochProofs { from_epoch: u64 },
     Incarnation { challenge: Hash },
+    Head,
 }
 
 /// Returns the result of `PeerHandler::answer_query` on the node at `address`.

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use attestlog_catchup::{CatchUp, Resources, ServingQueue, StateLoader};
+use attestlog_catchup::{CatchUp, Resources, ServingQueue, StateLoader, SyncMessage, SyncRequest};
 use attestlog_consensus::Input;
-use attestlog_driver::{CatchUpEvent, Driver, DriverEvent, IncarnationFollower, NodeSettings, StateProbe};
+use attestlog_driver::{
+    CatchUpEvent, Driver, DriverEvent, IncarnationFollower, NodeSettings, PeerFrame, StateProbe,
+};
 use attestlog_ledger::LedgerConfig;
 use attestlog_replica::{Executor, Replica, Snapshotter, recover_ledger};
 use attestlog_storage::{SnapshotStore, open_store};
@@ -105,7 +107,7 @@ impl NodeRuntime {
             relay: Relay::new(machine, world, &replica),
         };
         let probe = StateProbe::new(&replica, &settings, machine.read_clocks(world).wall_us);
-        let probe_request = probe.as_ref().map(|probe| (probe.create_request(), settings.probe.timeout_us));
+        let probe_request = probe.as_ref().map(|probe| (probe.list_peers(), settings.probe.timeout_us));
         let (queued_events, snapshots) = (Vec::new(), store.snapshots);
         let mut runtime = Self {
             intake: IntakeThread::start(&replica),
@@ -121,7 +123,8 @@ impl NodeRuntime {
         machine.schedule_task(world, 0, Task::Maintain);
         machine.schedule_task(world, 0, Task::Misbehave);
         match probe_request {
-            Some(((peers, frame), timeout_us)) => {
+            Some((peers, timeout_us)) => {
+                let frame = PeerFrame::Sync(SyncMessage::Request(SyncRequest::Head));
                 peers.into_iter().for_each(|peer| machine.send_frame(world, peer, frame.clone()));
                 machine.schedule_task(world, timeout_us, Task::EndProbe);
             }
@@ -136,8 +139,9 @@ impl NodeRuntime {
         world: &mut World,
         event: &CatchUpEvent,
     ) -> Result<(), Exit> {
+        let CatchUpEvent::Reply { from, reply, .. } = event else { return Ok(()) };
         let probe = self.startup.as_mut().and_then(|startup| startup.probe.as_mut());
-        match probe.and_then(|probe| probe.handle_event(&self.replica, event)) {
+        match probe.and_then(|probe| probe.handle_reply(&self.replica, *from, reply)) {
             Some(should_load_state) => self.finish_startup(machine, world, should_load_state),
             None => Ok(()),
         }
