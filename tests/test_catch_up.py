@@ -240,3 +240,16 @@ def test_recover_resumes_the_log_after_half_of_the_stake_lost_its_disks(cluster)
     cluster.wait_until_voting("verifier-2")
     cluster.check_rejoined("verifier-3")
     assert cluster.fetch_json(f"/v1/blocks/{before['height']}", server="verifier-3")["hash"] == before["chain_head"]
+
+
+def test_wiped_nodes_that_will_download_the_state_do_not_build_the_genesis_state(tmp_path):
+    """A node asks its peers first only with 2 million accounts, and a last block that is 20 s old."""
+    with CatchUpCluster(tmp_path) as cluster:
+        cluster.start_nodes("--sequencers=2", "--verifiers=1", "--observers=1", "--accounts=2000000")
+        cluster.wait_for_seconds_of_log(21)
+        for name in ["sequencer-1", "observer-0"]:
+            cluster.stop_node(name, wipe=True, settings="[tuning]\nmax_replay_entries = 1000")
+            cluster.start_node(name)
+            cluster.wait_until_ready(name)
+            output = cluster.read_output(name)
+            assert "installed the state" in output and output.count("loaded the state") == 1
