@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_consensus::Input;
 use attestlog_ledger::Ledger;
-use attestlog_replica::restore_id_window_except;
+use attestlog_replica::restore_id_window;
 use attestlog_types::NodeIndex;
 use attestlog_types::record::Record;
 use attestlog_types::wire::CatchUpProgress;
@@ -310,9 +310,7 @@ impl StateSync {
         let replica = &resources.replica;
         replica.chain.install_checkpoint(header, certificate.clone());
         let (reader, pool) = (replica.chain.get_reader(), resources.ledger_config.thread_pool.as_deref());
-        if let Err(error) =
-            restore_id_window_except(&mut window.ledger, reader, pool, &window.restored_ranges)
-        {
+        if let Err(error) = restore_id_window(&mut window.ledger, reader, pool, &window.restored_ranges) {
             self.schedule_retry(&error.into(), requests);
             return None;
         }

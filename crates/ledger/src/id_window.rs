@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use attestlog_types::key_lookup::is_keyed_attempt;
 use attestlog_types::protocol_version::UNUSED_IDS_VERSION;
-use attestlog_types::{Block, Genesis, Operation, ResultCode, TransferId};
+use attestlog_types::{Genesis, Operation, ResultCode, TransferId};
 
-use crate::ExecutionPath;
 use crate::error::ChecksumError;
 use crate::id_bucket::{BUCKET_TIME_BITS, BucketKey, IdBucket, PagePool};
 use crate::keyed_hash::KeyedHasher;
+use crate::{ExecutionPath, LoggedOutcome};
 
 /// A new bucket is sized like the fullest of this many preceding ones, so under steady load it never grows.
 const SIZING_BUCKET_COUNT: u64 = 3;
@@ -152,22 +152,18 @@ impl IdWindow {
         }
     }
 
-    /// Remembers the ids in `block` that have an outcome.
-    pub fn restore_ids(&mut self, block: &Block) {
+    pub fn restore_outcomes(&mut self, outcomes: &[LoggedOutcome]) {
         const BATCH_SIZE: usize = 64;
-        let operations = block.get_body().get_operations();
-        let (mut index, mut ignored_results) = (0, Vec::with_capacity(BATCH_SIZE));
-        let batches = block.get_results().chunks(BATCH_SIZE);
-        for run in
-            batches.flat_map(|batch| batch.chunk_by(|left, right| left.is_outcome() == right.is_outcome()))
-        {
-            if run[0].is_outcome() {
-                let (operations, times) = (&operations[index..index + run.len()], 0..=u64::MAX);
-                let position = block.get_header().first_position + index as u64;
-                self.admit_ids(operations, position, &times, ExecutionPath::Tuned, &mut ignored_results);
-                ignored_results.clear();
+        let hasher = self.hasher;
+        let share_bucket = |left: &LoggedOutcome, right: &LoggedOutcome| {
+            get_bucket_number(&left.0) == get_bucket_number(&right.0)
+        };
+        for run in outcomes.chunks(BATCH_SIZE).flat_map(|batch| batch.chunk_by(share_bucket)) {
+            let (bucket, pool, damage) = self.reserve_bucket(get_bucket_number(&run[0].0), run.len());
+            run.iter().for_each(|(id, _)| bucket.prefetch_key(compute_key(id, &hasher)));
+            for (id, position) in run {
+                damage.unwrap_checked(bucket.insert(compute_key(id, &hasher), *position, pool));
             }
-            index += run.len();
         }
     }
 

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use attestlog_types::{Block, Envelope, Genesis, Hash, Header, TransferId};
+use attestlog_types::{Block, Envelope, Genesis, Hash, Header, ResultCode, TransferId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::account_index::AccountIndex;
 use crate::history::History;
 use crate::id_window::IdWindow;
 use crate::keys::{FullRuns, KeyHasher};
+use crate::restored_ids::{LoggedOutcome, RestoredIds, iter_outcomes};
 use crate::stages::{Branch, PreparedTip, check_timestamp};
 use crate::state::State;
 use crate::tree::Trees;
@@ -77,8 +78,22 @@ impl Ledger {
     ///
     /// The trees are not updated, so reads fail until `verify_state_root` succeeds.
     pub fn replay_block(&mut self, block: &Block) -> Result<(), ExecutionError> {
+        self.replay_logged_block(block, None)
+    }
+
+    /// Like `replay_block`, but believes the block's `Duplicate` and `OutOfWindow` results, and remembers no id. So the ids
+    /// can be restored meanwhile, and only those that the last block needs. Call `replace_ids` afterwards.
+    pub fn replay_without_ids(&mut self, block: &Block) -> Result<(), ExecutionError> {
+        self.replay_logged_block(block, Some(block.get_results()))
+    }
+
+    fn replay_logged_block(
+        &mut self,
+        block: &Block,
+        results: Option<&[ResultCode]>,
+    ) -> Result<(), ExecutionError> {
         self.rollback_to_parent(block.get_header())?;
-        let prepared = self.prepare_block(block, ExecutionPath::Tuned)?;
+        let prepared = self.prepare_logged_block(block, results, ExecutionPath::Tuned)?;
         self.apply_body(prepared, block.get_body(), |state| (state.take_writes(), Default::default()))
             .and_then(|applied| self.seal_replayed_block(applied, block))
             .inspect_err(|_| self.discard_unsealed_blocks())
@@ -152,8 +167,18 @@ impl Ledger {
     /// Before executing on a state from `StateBuilder`, pass every block from `get_id_window_start_us` on.
     pub fn restore_ids(&mut self, block: &Block) {
         if block.get_height() <= self.get_final_height() {
-            self.ids.get_mut().restore_ids(block);
+            self.restore_outcomes(&Vec::from_iter(iter_outcomes(block)));
         }
+    }
+
+    /// Like `restore_ids`, for `outcomes` up to the final height.
+    pub fn restore_outcomes(&mut self, outcomes: &[LoggedOutcome]) {
+        self.ids.get_mut().restore_outcomes(outcomes);
+    }
+
+    /// `ids` has every outcome from `get_id_window_start_us` up to the tip, which is final.
+    pub fn replace_ids(&mut self, ids: RestoredIds) {
+        *self.ids.get_mut() = ids.0;
     }
 
     /// Returns the earliest timestamp of a block that can hold an id that a later block still admits.

@@ -31,7 +31,7 @@ pub use intake::{
 };
 pub use pipeline::ExecutionPipeline;
 pub use queries::Requester;
-pub use recovery::{RecoveryError, recover_ledger, restore_id_window, restore_id_window_except};
+pub use recovery::{RecoveryError, recover_ledger, restore_id_window};
 pub use replica::Replica;
 pub use snapshots::{SnapshotStep, Snapshotter};
 pub use stored_runs::{attach_snapshot_runs, convert_stored_run};

@@ -23,6 +23,8 @@ const MAX_VERIFIED_VOTES: usize = 32;
 const MAX_CLIENT_STATES: usize = 16;
 /// Served states are released while the ledger retains more than this: those of clients first, oldest first.
 const MAX_RETAINED_BYTES: usize = 512 << 20;
+/// The download of a larger state takes longer, and more accounts change meanwhile. This is a fifth of their memory.
+const MAX_RETAINED_BYTES_PER_ACCOUNT: usize = 10;
 
 /// Whom a state is retained for. Each peer has a slot of its own, so that no client or other peer can prevent
 /// its state sync.
@@ -389,11 +391,12 @@ impl Replica {
         if self.served_states.lock().is_empty() {
             return;
         }
-        let retained_bytes = self.ledger.read().as_ref().map_or(usize::MAX, Ledger::get_retained_bytes);
+        let get_sizes = |ledger: &Ledger| (ledger.get_retained_bytes(), ledger.get_account_count() as usize);
+        let (retained_bytes, account_count) = self.ledger.read().as_ref().map_or((usize::MAX, 0), get_sizes);
         let mut served_states = self.served_states.lock();
         served_states.retain(|_, (_, last_use_us)| now_us < *last_use_us + SERVED_STATE_TIMEOUT_US);
         let get_rank = |&(requester, height): &(Requester, u64)| (requester != Requester::Client, height);
-        if retained_bytes > MAX_RETAINED_BYTES
+        if retained_bytes > MAX_RETAINED_BYTES.max(account_count * MAX_RETAINED_BYTES_PER_ACCOUNT)
             && let Some(key) = served_states.keys().copied().min_by_key(get_rank)
         {
             served_states.remove(&key);

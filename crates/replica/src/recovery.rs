@@ -1,12 +1,18 @@
 //! Rebuilds the ledger at start-up from a snapshot, or the genesis accounts, and the log.
 
+mod ids;
+
 use std::error::Error;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use attestlog_ledger::{ExecutionError, Ledger, LedgerConfig, PreparedChunk, StateBuilder, StateError};
+use attestlog_ledger::{
+    ExecutionError, Ledger, LedgerConfig, PreparedChunk, RestoredIds, StateBuilder, StateError,
+    run_concurrently,
+};
 use attestlog_storage::{LogReader, Snapshot, SnapshotStore, StorageError};
-use attestlog_types::{AccountState, Block, Genesis};
+use attestlog_types::{AccountState, Genesis};
+pub use ids::restore_id_window;
+use ids::{find_positions, find_window_heights, read_outcomes};
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
@@ -27,8 +33,30 @@ pub enum RecoveryError {
     IncompleteIdWindow { start_us: u64 },
 }
 
-/// Returns the ledger at the log's final height. It tries each snapshot, newest first, and then the genesis.
+/// Returns the ledger at the log's final height. The records and the ids of its window are restored at the same time.
 pub fn recover_ledger<I: IntoIterator<Item: Into<AccountState>>>(
+    genesis: &Arc<Genesis>,
+    config: &LedgerConfig,
+    reader: &LogReader,
+    snapshots: &SnapshotStore,
+    read_genesis_accounts: impl FnOnce() -> Result<I, Box<dyn Error + Send + Sync>>,
+) -> Result<Ledger, RecoveryError> {
+    let (pool, mut ids) = (config.thread_pool.as_deref(), RestoredIds::new(config));
+    let positions =
+        find_positions(reader, find_window_heights(genesis, reader, &reader.get_final_header())?)?;
+    let (ledger, restored) = run_concurrently(
+        pool,
+        positions.clone().count(),
+        || recover_records(genesis, config, reader, snapshots, read_genesis_accounts),
+        || read_outcomes(reader, vec![positions], pool, |outcomes| ids.add_outcomes(outcomes)),
+    );
+    let mut ledger = restored.and(ledger)?;
+    ledger.replace_ids(ids);
+    Ok(ledger)
+}
+
+/// Returns the ledger without its ids. It tries each snapshot, newest first, and then the genesis.
+fn recover_records<I: IntoIterator<Item: Into<AccountState>>>(
     genesis: &Arc<Genesis>,
     config: &LedgerConfig,
     reader: &LogReader,
@@ -78,69 +106,22 @@ fn replay_log(
     reader: &LogReader,
     pool: Option<&ThreadPool>,
 ) -> Result<Ledger, RecoveryError> {
-    restore_id_window(&mut ledger, reader, pool)?;
-    let release_before_ms =
-        *ledger.get_genesis().get_admitted_id_times(reader.get_sealed_until().timestamp_us).start();
     let heights = ledger.get_tip().height + 1..=reader.get_final_height();
     read_in_order(
         heights,
         pool,
         |height| reader.read_block(height),
-        |block| {
-            ledger.replay_block(&block)?;
-            ledger.release_ids(release_before_ms);
-            Ok(())
-        },
+        |block| Ok(ledger.replay_without_ids(&block)?),
     )?;
     ledger.verify_state_root()?;
     Ok(ledger)
 }
 
-/// Refills the ids of a state that came from chunks: those that later blocks may repeat, and those that no
-/// sealed segment indexes yet. The log must hold the whole window.
-pub fn restore_id_window(
-    ledger: &mut Ledger,
-    reader: &LogReader,
-    pool: Option<&ThreadPool>,
-) -> Result<(), RecoveryError> {
-    restore_id_window_except(ledger, reader, pool, &[])
-}
-
-/// Like `restore_id_window`, but skips `restored_ranges`, whose blocks went to `Ledger::restore_ids` already.
-pub fn restore_id_window_except(
-    ledger: &mut Ledger,
-    reader: &LogReader,
-    pool: Option<&ThreadPool>,
-    restored_ranges: &[RangeInclusive<u64>],
-) -> Result<(), RecoveryError> {
-    let (start_us, tip_height) = (ledger.get_id_window_start_us(), ledger.get_tip().height);
-    if tip_height == 0 {
-        return Ok(());
-    }
-    // Timestamps strictly increase, so a range that begins at or before `start_us` holds the whole window.
-    let range = (reader.get_ranges().into_iter())
-        .find(|range| range.get_heights().contains(&tip_height))
-        .filter(|range| range.first_height == 1 || range.first_timestamp_us <= start_us)
-        .ok_or(RecoveryError::IncompleteIdWindow { start_us })?;
-    let window_height = reader.find_height_by_time(start_us)?.unwrap_or(range.first_height);
-    let first_height = window_height.min(reader.get_sealed_until().height + 1).max(range.first_height);
-    read_in_order(
-        (first_height..=tip_height)
-            .filter(|height| !restored_ranges.iter().any(|range| range.contains(height))),
-        pool,
-        |height| reader.read_block(height),
-        |block: Arc<Block>| {
-            ledger.restore_ids(&block);
-            Ok(())
-        },
-    )
-}
-
 /// Passes each item to `consume` in order, while `pool` reads the next batch.
-fn read_in_order<T: Send>(
-    indexes: impl Iterator<Item = u64> + Send,
+fn read_in_order<I: Send, T: Send>(
+    indexes: impl Iterator<Item = I> + Send,
     pool: Option<&ThreadPool>,
-    read_item: impl Fn(u64) -> Result<T, StorageError> + Sync,
+    read_item: impl Fn(I) -> Result<T, StorageError> + Sync,
     mut consume: impl FnMut(T) -> Result<(), RecoveryError> + Send,
 ) -> Result<(), RecoveryError> {
     // Two batches of the largest blocks take about 500 MB.
@@ -152,10 +133,10 @@ fn read_in_order<T: Send>(
         let mut indexes = indexes;
         let mut batch = Vec::new();
         loop {
-            let next_indexes: Vec<u64> = indexes.by_ref().take(BATCH_SIZE).collect();
+            let next_indexes: Vec<I> = indexes.by_ref().take(BATCH_SIZE).collect();
             let (consumed, next_batch) = rayon::join(
                 || batch.into_iter().try_for_each(&mut consume),
-                || next_indexes.par_iter().map(|index| read_item(*index)).collect::<Result<Vec<T>, _>>(),
+                || next_indexes.into_par_iter().map(&read_item).collect::<Result<Vec<T>, _>>(),
             );
             consumed?;
             batch = next_batch?;

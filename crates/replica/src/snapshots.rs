@@ -79,7 +79,7 @@ impl Snapshotter {
     }
 
     fn is_due(&self) -> bool {
-        // A restart also reads the id window below the snapshot. After a burst that is the larger cost.
+        // Pruning keeps the id window below a snapshot. After a burst that is the larger part of the log.
         let head = self.replica.chain.get_head();
         let window_starts = self.find_window_start(&head).zip(self.find_window_start(&self.base));
         self.compute_interval_share(window_starts.map_or(0, |(new, old)| new.saturating_sub(old)))

@@ -140,7 +140,7 @@ impl Ledger {
         let height = parent.height + 1;
         assert!(self.can_prepare_body(timestamp_us), "height {height} needs its parent to be sealed");
         check_timestamp(height, parent.timestamp_us, timestamp_us)?;
-        self.prepare_child(parent, body, timestamp_us, None, path)
+        self.prepare_child(parent, body, timestamp_us, None, None, path)
     }
 
     /// Checks the header of `block` against its parent, and prepares it for `seal_block`. An error changes nothing.
@@ -148,6 +148,16 @@ impl Ledger {
     /// # Panics
     /// Unless `can_prepare_block` holds.
     pub fn prepare_block(&self, block: &Block, path: ExecutionPath) -> Result<PreparedBlock, ExecutionError> {
+        self.prepare_logged_block(block, None, path)
+    }
+
+    /// With `logged_results`, those say which ids are new, and the id window is neither read nor written.
+    pub(crate) fn prepare_logged_block(
+        &self,
+        block: &Block,
+        logged_results: Option<&[ResultCode]>,
+        path: ExecutionPath,
+    ) -> Result<PreparedBlock, ExecutionError> {
         let (header, parent) = (block.get_header(), self.get_prepared_tip());
         let Some((parent_header, parent_hash)) = parent.header.filter(|_| self.can_prepare_block(header))
         else {
@@ -155,7 +165,7 @@ impl Ledger {
         };
         header.check_parent(&parent_header, &parent_hash)?;
         let own_header = Some((*header, block.get_hash()));
-        self.prepare_child(parent, block.get_body(), header.timestamp_us, own_header, path)
+        self.prepare_child(parent, block.get_body(), header.timestamp_us, own_header, logged_results, path)
     }
 
     fn prepare_child(
@@ -164,6 +174,7 @@ impl Ledger {
         body: &BlockBody,
         timestamp_us: u64,
         header: Option<(Header, Hash)>,
+        logged_results: Option<&[ResultCode]>,
         path: ExecutionPath,
     ) -> Result<PreparedBlock, ExecutionError> {
         let format_version = header.map_or(FORMAT_2, |(header, _)| header.version);
@@ -193,9 +204,14 @@ impl Ledger {
             for batch in iter_batches(operations, part, BATCH_SIZE) {
                 let (position, batch) = (context.first_position + batch.start as u64, &operations[batch]);
                 batch.iter().for_each(|operation| tip.record_operation(operation));
-                self.ids.write().admit_groups(batch, position, &admitted_times, path, &mut results);
+                if logged_results.is_none() {
+                    self.ids.write().admit_groups(batch, position, &admitted_times, path, &mut results);
+                }
             }
         }
+        let reset_result =
+            |result: &ResultCode| if result.is_outcome() { ResultCode::Committed } else { *result };
+        results.extend(logged_results.unwrap_or_default().iter().map(reset_result));
         *self.prepared_tip.lock() = Some(tip);
         self.config.report_stage(Stage::Prepare);
         Ok(PreparedBlock {

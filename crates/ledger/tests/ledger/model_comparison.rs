@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use attestlog_ledger::{ExecutionPath, HeightPin, Ledger, LedgerConfig, PROVABLE_FINAL_HEIGHTS};
+use attestlog_ledger::{
+    ExecutionPath, HeightPin, Ledger, LedgerConfig, PROVABLE_FINAL_HEIGHTS, RestoredIds, iter_outcomes,
+};
 use attestlog_types::{AccountState, Block, Header, Hold, ProvenAccounts, ResultCode};
 
 use crate::fixture::{PATHS, copy_ledger, create_versioned_genesis, finish_builder, read_all_accounts};
@@ -205,8 +207,18 @@ impl Scenario {
             assert_eq!(self.ledgers[1].find_id(*id), Some(*position), "seed {}", self.seed);
         }
         let genesis = self.ledgers[0].get_genesis().clone();
-        let mut replica =
-            Ledger::from_accounts(genesis, LedgerConfig::default(), self.accounts.clone()).unwrap();
+        let create_ledger = || {
+            Ledger::from_accounts(genesis.clone(), LedgerConfig::default(), self.accounts.clone()).unwrap()
+        };
+        let (mut restarted, mut ids) = (create_ledger(), RestoredIds::new(&LedgerConfig::default()));
+        for block in &self.blocks {
+            restarted.replay_without_ids(block).unwrap();
+            ids.add_outcomes(&Vec::from_iter(iter_outcomes(block)));
+        }
+        restarted.verify_state_root().unwrap();
+        restarted.replace_ids(ids);
+        assert!(model.outcomes.iter().all(|(id, position)| restarted.find_id(*id) == Some(*position)));
+        let mut replica = create_ledger();
         let initial_totals = replica.compute_currency_totals();
         self.blocks.iter().for_each(|block| replica.replay_block(block).unwrap());
         replica.verify_state_root().unwrap();
