@@ -16,7 +16,7 @@ pub(crate) use aligned::AlignedBuffer;
 #[cfg(feature = "fault-injection")]
 pub use memory::{CrashMode, Fault, MemoryFileSystem};
 pub use real::RealFileSystem;
-pub(crate) use sequential::{SYNC_INTERVAL_BYTES, SequentialWriter, TEMPORARY_SUFFIX, WRITE_BYTES};
+pub(crate) use sequential::{SYNC_INTERVAL_BYTES, SequentialWriter, TEMPORARY_SUFFIX};
 
 use crate::error::{IoContext, Result};
 

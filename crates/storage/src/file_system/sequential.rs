@@ -5,7 +5,7 @@ use crate::error::Result;
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 /// A vote's write can queue behind one write of this size.
-pub(crate) const WRITE_BYTES: usize = 256 << 10;
+const WRITE_BYTES: usize = 256 << 10;
 /// A flush of the disk's cache covers every file, so a vote's sync pays for what other files left
 /// unsynced. This bounds that amount.
 pub(crate) const SYNC_INTERVAL_BYTES: u64 = 4 << 20;

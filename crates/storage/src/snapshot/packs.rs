@@ -7,9 +7,7 @@ use std::sync::{Arc, Weak};
 use super::footer::{ChunkLocation, PackId};
 use crate::container::Section;
 use crate::error::{Result, StorageError};
-use crate::file_system::{
-    AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYTES, SYNC_INTERVAL_BYTES, WRITE_BYTES,
-};
+use crate::file_system::{AlignedBuffer, Directory, NamedFile, OpenMode, PAGE_BYTES, SYNC_INTERVAL_BYTES};
 
 const PACK_SUFFIX: &str = ".chunks";
 
@@ -81,13 +79,12 @@ impl PackWriter {
     /// The chunk is readable at once, and durable after `sync`.
     pub fn append_chunk(&mut self, bytes: &[u8]) -> Result<ChunkLocation> {
         let section = Section::new(self.length, bytes);
-        for part in bytes.chunks(WRITE_BYTES) {
-            let pages = self.buffer.get_slice(part.len().next_multiple_of(PAGE_BYTES));
-            pages[..part.len()].copy_from_slice(part);
-            pages[part.len()..].fill(0);
-            self.file.write_at(pages, self.length)?;
-            self.length += pages.len() as u64;
-        }
+        // One write, since the latency of each bounds the rate of a snapshot on a busy disk.
+        let pages = self.buffer.get_slice(bytes.len().next_multiple_of(PAGE_BYTES));
+        pages[..bytes.len()].copy_from_slice(bytes);
+        pages[bytes.len()..].fill(0);
+        self.file.write_at(pages, self.length)?;
+        self.length += pages.len() as u64;
         if self.length >= self.synced_length + SYNC_INTERVAL_BYTES {
             self.sync()?;
         }
