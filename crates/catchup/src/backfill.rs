@@ -242,7 +242,8 @@ impl Backfill {
         }
         if download.is_import_due() {
             download.import_blocks(resources)?;
-            self.heights = *self.heights.start()..=download.get_next_height();
+            // The next scan pauses the download if the archives have to catch up.
+            (self.heights, self.scan_us) = (*self.heights.start()..=download.get_next_height(), now_us);
             return Ok(true);
         }
         let blocks = download.verify_next_batch(resources, requests);

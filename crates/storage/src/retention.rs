@@ -21,8 +21,8 @@ pub struct ArchivedHeights {
     pub is_complete: bool,
     /// Read back from every archive. Pruning removes no other block.
     pub prunable: Vec<RangeInclusive<u64>>,
-    /// The data disk should take no more expired blocks for now.
-    pub is_backfill_paused: bool,
+    /// The backfill of expired blocks waits while more than this many bytes of them await the archives or pruning.
+    pub backfill_limit_bytes: Option<u64>,
 }
 
 impl LogState {
@@ -127,14 +127,18 @@ impl LogReader {
 
     /// Returns the missing heights that the backfill should fetch now.
     pub fn list_backfill_ranges(&self) -> Vec<RangeInclusive<u64>> {
-        let state = self.log.state.read();
-        let paused = state.archived.is_backfill_paused.then(|| 0..=state.compute_expired_height());
-        subtract_ranges(state.list_missing_ranges(&self.log.genesis), paused)
+        let (ranges, limit_bytes) =
+            (self.list_missing_ranges(), self.log.state.read().archived.backfill_limit_bytes);
+        let is_paused = ranges
+            .last()
+            .zip(limit_bytes)
+            .is_some_and(|(gap, limit)| self.estimate_prunable_bytes(gap.end() + 1) > limit);
+        subtract_ranges(ranges, is_paused.then(|| 0..=self.get_expired_height()))
     }
 
     /// Returns about how many bytes the segments from `first_height` on take, of those that only wait for the archives or
     /// for pruning. The first one does not count, because it stays while the gap below it does.
-    pub fn estimate_prunable_bytes(&self, first_height: u64) -> u64 {
+    fn estimate_prunable_bytes(&self, first_height: u64) -> u64 {
         let state = self.log.state.read();
         let end_us = state.compute_expiry_us().unwrap_or(0).min(state.window_start_us);
         let segments = state.catalog.get_segments_from(|range| range.first_height > first_height).windows(2);

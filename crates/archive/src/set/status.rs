@@ -93,7 +93,7 @@ impl ArchiveSet {
             is_complete: !self.is_empty() && states.iter().all(|state| state.stored.is_some()),
             stored: subtract_ranges(states.into_iter().flat_map(|state| state.stored).flatten(), []),
             prunable: subtract_ranges(checked, anchors),
-            is_backfill_paused: false,
+            backfill_limit_bytes: None,
         }
     }
 

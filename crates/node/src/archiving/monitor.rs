@@ -11,7 +11,7 @@ use super::snapshots::SnapshotSlot;
 use crate::shared::Shared;
 
 /// A writer's backfill of expired blocks waits while about this much of them is on its data disk.
-const MAX_PASSING_BYTES: u64 = 16 << 20;
+const MAX_PASSING_BYTES: u64 = 4 << 20;
 
 pub struct Monitor {
     slots: Vec<Arc<SnapshotSlot>>,
@@ -29,11 +29,8 @@ impl Monitor {
             (shared.archives.compute_archived_heights(log), shared.archives.list_statuses(log));
         self.slots.iter().for_each(|slot| slot.release_old_pin());
 
-        let limit_bytes = Self::find_backfill_limit(shared, &statuses);
-        let gap = log.list_missing_ranges().pop();
-        let is_backfill_paused =
-            gap.is_some_and(|gap| log.estimate_prunable_bytes(gap.end() + 1) > limit_bytes);
-        log.set_archived_heights(ArchivedHeights { is_backfill_paused, ..heights });
+        let backfill_limit_bytes = Some(Self::find_backfill_limit(shared, &statuses));
+        log.set_archived_heights(ArchivedHeights { backfill_limit_bytes, ..heights });
 
         let disk_duration =
             shared.archives.get_settings().retention.and_then(|_| shared.estimate_disk_duration());
