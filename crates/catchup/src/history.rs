@@ -21,6 +21,8 @@ use crate::{SyncReply, SyncRequest};
 
 /// An import writes at least one segment file. The blocks wait encoded, which takes less than half of the memory.
 const IMPORT_BYTES: usize = 24 << 20;
+/// Expired blocks only pass through the disk on their way to an archive, at least two segments at a time.
+const EXPIRED_IMPORT_BYTES: usize = 6 << 20;
 const INITIAL_RANGE_LENGTH: u64 = 64;
 
 /// A reply that waits for the blocks above it.
@@ -48,6 +50,7 @@ pub(crate) struct HistoryPlan {
 
 pub(crate) struct HistoryDownload {
     plan: HistoryPlan,
+    is_expired: bool,
     /// The highest block that is not verified yet.
     next_height: u64,
     next_hash: Hash,
@@ -73,6 +76,7 @@ impl HistoryDownload {
             None => reader.read_block_hash(next_height)?,
         };
         Ok(Self {
+            is_expired: next_height <= reader.get_expired_height(),
             next_height,
             next_hash,
             failed_peers: BTreeSet::new(),
@@ -186,7 +190,7 @@ impl HistoryDownload {
     }
 
     pub fn is_import_due(&self) -> bool {
-        self.block_bytes >= IMPORT_BYTES
+        self.block_bytes >= if self.is_expired { EXPIRED_IMPORT_BYTES } else { IMPORT_BYTES }
     }
 
     /// Makes the verified blocks durable. After an error the download cannot continue.
