@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{ArchiveError, Result};
 use crate::name::LOGS_PREFIX;
+use crate::object::SectionCache;
 use crate::store::Store;
 
 const DESCRIPTOR_PATH: &str = "archive.json";
@@ -22,18 +23,19 @@ struct Descriptor {
 pub struct Archive {
     pub(crate) store: Store,
     pub(crate) cluster_id: Hash,
+    pub(crate) section_cache: SectionCache,
 }
 
 impl Archive {
     pub fn open(store: Store, cluster_id: Hash) -> Result<Self> {
-        let archive = Self { store, cluster_id };
+        let archive = Self { store, cluster_id, section_cache: SectionCache::default() };
         archive.check_descriptor().map(|()| archive)
     }
 
     /// Like [`Self::open`], and also reads a location that has objects and has lost its descriptor. Each object names its
     /// cluster too. Writes and read-backs still fail.
     pub fn open_damaged(store: Store, cluster_id: Hash) -> Result<Self> {
-        let archive = Self { store, cluster_id };
+        let archive = Self { store, cluster_id, section_cache: SectionCache::default() };
         match archive.check_descriptor() {
             Err(error @ (ArchiveError::NoArchive { .. } | ArchiveError::Damaged { .. }))
                 if !archive.store.list_names(LOGS_PREFIX)?.prefixes.is_empty() =>

@@ -55,6 +55,15 @@ type CachedListing = Arc<Mutex<Option<Vec<ObjectName>>>>;
 /// An archive, or a node's record of one.
 pub(crate) trait NameSource: Sync {
     fn list_names(&self, prefix: &str) -> Result<Listing>;
+
+    /// Returns the valid names below `prefix`.
+    fn list_objects(&self, prefix: ObjectPrefix) -> Result<Arc<[ObjectName]>> {
+        Ok(parse_names(prefix, &self.list_names(&format_object_prefix(prefix.0, prefix.1))?.objects))
+    }
+
+    fn has_tails(&self) -> bool {
+        true
+    }
 }
 
 impl NameSource for Store {
@@ -102,7 +111,7 @@ impl<'a> Catalog<'a> {
                     prefixes.extend(day.iter().map(|prefix| (*incarnation, Some(*prefix))));
                 }
             }
-            prefixes.push((*incarnation, None));
+            prefixes.extend(self.store.has_tails().then_some((*incarnation, None)));
         }
         self.select_objects(&prefixes, |name| coordinate.overlaps_range(&name.range, &values))
     }
@@ -233,9 +242,11 @@ impl<'a> Catalog<'a> {
 pub(crate) fn list_objects(
     store: &dyn NameSource,
     lineage: &Lineage,
-    (incarnation, day): ObjectPrefix,
+    prefix: ObjectPrefix,
 ) -> Result<Vec<ObjectName>> {
-    let file_names = store.list_names(&format_object_prefix(incarnation, day))?.objects;
-    let names = file_names.iter().filter_map(|file_name| ObjectName::parse(incarnation, day, file_name));
-    Ok(names.filter(|name| name.survives_in(lineage)).collect())
+    Ok(store.list_objects(prefix)?.iter().copied().filter(|name| name.survives_in(lineage)).collect())
+}
+
+pub(crate) fn parse_names((incarnation, day): ObjectPrefix, file_names: &[String]) -> Arc<[ObjectName]> {
+    file_names.iter().filter_map(|file_name| ObjectName::parse(incarnation, day, file_name)).collect()
 }

@@ -1,5 +1,6 @@
 //! A block object: a table of contents, then spans of blocks that each end with a certificate, then the id index.
 
+mod cache;
 mod contents;
 mod encoder;
 mod entries;
@@ -7,6 +8,7 @@ mod ranged;
 mod verification;
 
 pub use attestlog_storage::codec::ObjectLimits;
+pub(crate) use cache::SectionCache;
 pub(crate) use encoder::encode_object;
 pub use ranged::BlockObject;
 pub use verification::CertifiedBlocks;

@@ -6,6 +6,7 @@ use attestlog_types::epoch::EpochChain;
 use attestlog_types::{FinalityProof, Header, RangeReceipt, TransferId, VerifyError};
 use bytes::Bytes;
 
+use super::SectionCache;
 use super::contents::{
     Contents, MAX_CONTENTS_BYTES, Section, Span, compute_content_hash, iter_frame_positions,
 };
@@ -17,6 +18,7 @@ use crate::store::Store;
 /// An object whose table of contents has been read. Opening it is one request.
 pub struct BlockObject<'a> {
     store: &'a Store,
+    cache: Option<&'a SectionCache>,
     path: String,
     pub(super) name: ObjectName,
     pub(super) contents: Contents,
@@ -24,15 +26,34 @@ pub struct BlockObject<'a> {
 
 impl<'a> BlockObject<'a> {
     pub fn open(archive: &'a Archive, name: &ObjectName) -> Result<Self> {
+        Self::open_with(archive, name, None)
+    }
+
+    /// Its reads may come from memory, and so show nothing about the archive.
+    pub(crate) fn open_cached(archive: &'a Archive, name: &ObjectName) -> Result<Self> {
+        Self::open_with(archive, name, Some(&archive.section_cache))
+    }
+
+    fn open_with(archive: &'a Archive, name: &ObjectName, cache: Option<&'a SectionCache>) -> Result<Self> {
         let (store, path) = (&archive.store, name.format_path());
         if !(1..=MAX_CONTENTS_BYTES).contains(&name.contents_length) {
             return Err(store.create_damage_error(&path, "the name has an invalid length"));
         }
-        let bytes =
-            store.read_ranges(&path, std::iter::once(0..name.contents_length.into()).collect())?.remove(0);
-        if compute_content_hash(&bytes) != name.content_hash {
-            return Err(store.create_damage_error(&path, "the table of contents does not match the name"));
-        }
+        let key = (name.content_hash, None);
+        let bytes = match cache.and_then(|cache| cache.find_section(key)) {
+            Some(bytes) => bytes,
+            None => {
+                let range = 0..name.contents_length.into();
+                let bytes = store.read_ranges(&path, std::iter::once(range).collect())?.remove(0);
+                if compute_content_hash(&bytes) != name.content_hash {
+                    return Err(
+                        store.create_damage_error(&path, "the table of contents does not match the name")
+                    );
+                }
+                cache.inspect(|cache| cache.insert_section(key, &bytes));
+                bytes
+            }
+        };
         let contents: Contents =
             borsh::from_slice(&bytes).map_err(|error| store.create_damage_error(&path, error))?;
         if contents.cluster_id != archive.cluster_id {
@@ -40,7 +61,7 @@ impl<'a> BlockObject<'a> {
             return Err(ArchiveError::WrongCluster { url: store.format_url(&path), actual, expected });
         }
         contents.check_layout(&name.range).map_err(|reason| store.create_damage_error(&path, reason))?;
-        Ok(Self { store, path, name: *name, contents })
+        Ok(Self { store, cache, path, name: *name, contents })
     }
 
     /// Returns the receipt of the entry at `position`, from two concurrent reads: its frame, and its span's headers.
@@ -134,9 +155,19 @@ impl<'a> BlockObject<'a> {
     }
 
     pub(super) fn read_sections(&self, sections: &[Section]) -> Result<Vec<Bytes>> {
-        let parts = self.read_ranges(sections.iter().map(Section::get_range))?;
-        sections.iter().zip(&parts).try_for_each(|(section, bytes)| self.check_section(section, bytes))?;
-        Ok(parts)
+        let get_key = |section: &Section| (self.name.content_hash, Some(section.get_range().start));
+        let mut parts =
+            Vec::from_iter(sections.iter().map(|section| self.cache?.find_section(get_key(section))));
+        let uncached = Vec::from_iter(sections.iter().zip(&mut parts).filter(|(_, part)| part.is_none()));
+        if !uncached.is_empty() {
+            let replies = self.read_ranges(uncached.iter().map(|(section, _)| section.get_range()))?;
+            for ((section, part), bytes) in uncached.into_iter().zip(replies) {
+                self.check_section(section, &bytes)?;
+                self.cache.inspect(|cache| cache.insert_section(get_key(section), &bytes));
+                *part = Some(bytes);
+            }
+        }
+        Ok(parts.into_iter().flatten().collect())
     }
 
     /// `ranges` count from the end of the table of contents.

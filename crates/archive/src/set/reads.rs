@@ -68,7 +68,7 @@ impl ArchiveSet {
             objects
                 .retain(|it| Some(it.name) == earlier || coordinate.overlaps_range(&it.name.range, &values));
             let results = map_concurrently(&objects, |CheckedObject { archive, name, .. }| {
-                Ok((*name, read(name, &BlockObject::open(archive, name)?)?))
+                Ok((*name, read(name, &BlockObject::open_cached(archive, name)?)?))
             });
             if results.iter().all(Result::is_ok) || retry_count == MAX_RETRY_COUNT {
                 return Ok(CheckedReads { results: results.into_iter().collect::<Result<_>>()?, unarchived });

@@ -1,25 +1,29 @@
 //! The node's record of one archive: the objects that it has read back, and those that failed.
 //!
-//! Each day's prefix has an append-only file of names, so the record is listed like an archive and none of it stays in memory.
+//! Each day's prefix has an append-only file of names, so the record is listed like an archive and little of it stays in memory.
 //! A line that is lost or damaged costs only another read-back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use attestlog_config::files;
+use attestlog_storage::Cache;
 use attestlog_types::Domain;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::NameSource;
+use crate::catalog::{NameSource, ObjectPrefix, parse_names};
 use crate::error::{ArchiveError, Result};
 use crate::location::Location;
-use crate::name::ObjectName;
+use crate::name::{ObjectName, format_object_prefix};
 use crate::store::Listing;
 
 const RECORD_DOMAIN: Domain = Domain::new("attestlog/archive/record");
+/// About 80 days.
+const CACHE_BYTES: usize = 8 << 20;
 const DEFECTS_FILE_NAME: &str = "defects.json";
 
 /// Why an object failed its latest verification.
@@ -33,6 +37,8 @@ pub(super) struct Defect {
 pub(super) struct Record {
     pub directory: PathBuf,
     state: Mutex<RecordState>,
+    /// Its lock comes first, and is held while a file is read or extended.
+    parsed_days: Mutex<Cache<ObjectPrefix, Arc<[ObjectName]>>>,
 }
 
 #[derive(Default)]
@@ -57,10 +63,16 @@ impl Record {
         let directory = parent.join(compute_digest(&location.to_string()));
         let bytes = fs::read(directory.join(DEFECTS_FILE_NAME)).unwrap_or_default();
         let defects = serde_json::from_slice(&bytes).unwrap_or_default();
-        Self { directory, state: Mutex::new(RecordState { defects, ..RecordState::default() }) }
+        Self {
+            directory,
+            state: Mutex::new(RecordState { defects, ..RecordState::default() }),
+            parsed_days: Mutex::new(Cache::new(CACHE_BYTES, usize::MAX)),
+        }
     }
 
     pub fn add_name(&self, name: &ObjectName) {
+        let mut parsed_days = self.parsed_days.lock();
+        parsed_days.remove(&(name.incarnation, name.day));
         let mut state = self.state.lock();
         state.changed_prefixes.insert(name.format_prefix());
         state.unsaved_paths.insert(name.format_path());
@@ -130,6 +142,20 @@ impl Record {
 }
 
 impl NameSource for Record {
+    fn list_objects(&self, prefix: ObjectPrefix) -> Result<Arc<[ObjectName]>> {
+        let mut parsed_days = self.parsed_days.lock();
+        if let Some(names) = parsed_days.get(&prefix) {
+            return Ok(names);
+        }
+        let names = parse_names(prefix, &self.list_names(&format_object_prefix(prefix.0, prefix.1))?.objects);
+        parsed_days.insert(prefix, names.clone(), size_of_val(&*names));
+        Ok(names)
+    }
+
+    fn has_tails(&self) -> bool {
+        false
+    }
+
     fn list_names(&self, prefix: &str) -> Result<Listing> {
         let mut listing = match self.read_listing(prefix) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Listing::default(),

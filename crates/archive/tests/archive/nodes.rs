@@ -175,8 +175,13 @@ pub fn wiped_node_states_absence_only_from_objects_that_it_has_verified(storage:
     assert_error!(node.find_id(&id, 198, times_us.clone()), Unusable(_));
     node.run_archivers();
     assert_eq!(node.find_id(&id, 198, times_us.clone()).unwrap(), (Some(position), vec![]));
+    let read_bytes = node.count_read_bytes();
+    node.find_id(&id, 198, times_us.clone()).unwrap();
+    assert_eq!(node.count_read_bytes(), read_bytes, "a repeated read comes from memory");
 
     // A recorded object fails later.
+    node.restart(&[storage, &second], false, Duration::ZERO);
+    node.run_archivers();
     storage.write_object(&name.format_path(), &second.read_object(&name.format_path()));
     second.write_object(&name.format_path(), b"x");
     assert_eq!(node.find_id(&id, 198, times_us).unwrap(), (Some(position), vec![]));
