@@ -108,7 +108,7 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=MAX_ENVELOPE_OPERATIONS as i64))]
     #[arg(conflicts_with = "gateway", help_heading = "Sending")]
     pub envelope_size: u32,
-    /// How long a busy submitter collects transfers for one envelope. Up to 16 times this while receipts are slow.
+    /// How long a busy submitter collects transfers for one envelope. Up to 48 times this while receipts are slow.
     #[arg(long, default_value = "1ms", value_parser = parse_limited_duration)]
     #[arg(conflicts_with = "gateway", help_heading = "Sending")]
     pub linger: Duration,

@@ -49,7 +49,7 @@ const MAX_FIRST_ATTEMPT_READS: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitterConfig {
     /// The least time between two envelopes that are not full. While a busy submitter's envelopes queue in the
-    /// cluster, the time grows, up to 32 times this value.
+    /// cluster, the time grows, up to 48 times this value.
     pub linger: Duration,
     /// The most operations in one envelope. A larger linked group gets an envelope of its own.
     pub max_envelope_operations: usize,

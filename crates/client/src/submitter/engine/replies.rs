@@ -21,7 +21,10 @@ impl Engine {
             Event::Receipt(claim) => self.handle_receipt(index, claim)?,
             Event::Refused(request_id, refusal) => self.handle_refusal(index, request_id, refusal),
             Event::Credit(credit) => self.router.get_link(index).credit = credit,
-            Event::RoundTrip(round_trip) => self.router.get_link(index).record_round_trip(round_trip),
+            Event::RoundTrip(round_trip) => {
+                self.router.get_link(index).record_round_trip(round_trip);
+                self.linger.set_longest_round_trip(self.router.get_longest_round_trip());
+            }
             Event::Availability(availability) => {
                 self.router.handle_availability(index, availability, self.now.instant);
                 self.record_accepting(index, availability != Availability::Unavailable);
@@ -191,7 +194,7 @@ impl Engine {
         self.router.handle_receipt(index, request_id, self.now.instant);
         self.submitters.get(routed.submitter).shared.statistics.lock().receipt_count +=
             u64::from(self.now.instant - routed.route_time <= MAX_DELAY);
-        self.linger.record_receipt(self.now.instant - routed.route_time);
+        self.linger.record_receipt(self.now.instant - routed.route_time, self.now.instant);
         let mut first_entry_index = 0;
         for part in self.remove_envelope(request_id).into_iter().flat_map(|routed| routed.parts) {
             self.resolve_part(&part, &receipt, first_entry_index, &trace);
