@@ -29,6 +29,8 @@ use crate::store::Store;
 const READ_BACK_LEAD_DIVISOR: u32 = 10;
 /// Reads skip an unreachable archive until a pass has succeeded.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(3);
+pub(super) const MAX_BATCH_LENGTH: usize = 32;
+const MIN_BATCH_BYTES: u64 = 8 << 20;
 const LINK_CHECK_PASS_COUNT: u64 = 20;
 const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
 /// The charge for the requests of an object.
@@ -278,11 +280,20 @@ impl Pass<'_> {
             self.held.clone(),
             self.checked.iter().cloned().chain([self.due_height + 1..=u64::MAX]),
         );
-        self.verify_objects(&self.select_objects(unchecked, self.get_batch_size())?)
+        self.verify_objects(self.take_batch(&self.select_objects(unchecked, MAX_BATCH_LENGTH)?))
     }
 
-    pub fn get_batch_size(&self) -> usize {
-        2 * self.set.settings.thread_count.get()
+    /// Returns whether one step has enough work. A pass lists the archive twice, so it takes many small objects at once.
+    pub fn is_batch_full(&self, ranges: impl ExactSizeIterator<Item = HeldRange>) -> bool {
+        let length = ranges.len();
+        let byte_count = ranges.map(|range| range.estimate_sealed_bytes()).fold(0, u64::saturating_add);
+        length >= MAX_BATCH_LENGTH
+            || (length >= 2 * self.set.settings.thread_count.get() && byte_count >= MIN_BATCH_BYTES)
+    }
+
+    pub fn take_batch<'n>(&self, names: &'n [ObjectName]) -> &'n [ObjectName] {
+        let is_full = |length: &usize| self.is_batch_full(names[..*length].iter().map(|name| name.range));
+        &names[..(0..names.len()).find(is_full).unwrap_or(names.len())]
     }
 
     /// Records only the objects that are due.

@@ -7,7 +7,7 @@ use attestlog_types::holdings::subtract_ranges;
 use parking_lot::Mutex;
 
 use super::Heights;
-use super::archiver::{Archiver, Pass};
+use super::archiver::{Archiver, MAX_BATCH_LENGTH, Pass};
 use crate::error::Result;
 use crate::name::ObjectName;
 use crate::object::encode_object;
@@ -71,7 +71,7 @@ impl Pass<'_> {
                     || (next.is_none() && last_height < head_height)
                 {
                     ranges.extend(open_range.take());
-                    if ranges.len() == self.get_batch_size() {
+                    if self.is_batch_full(ranges.iter().copied()) {
                         return Ok(ranges);
                     }
                 }
@@ -94,8 +94,8 @@ impl Pass<'_> {
             };
             // The source's failures are conditions of the source.
             let Ok(reader) = ArchiveReader::new(&archive, self.reader.epochs.clone()) else { continue };
-            let names = source.select_objects(&reader.catalog, lacked, final_height, self.get_batch_size());
-            self.run_in_parallel(&names.unwrap_or_default(), |name| {
+            let names = source.select_objects(&reader.catalog, lacked, final_height, MAX_BATCH_LENGTH);
+            self.run_in_parallel(self.take_batch(&names.unwrap_or_default()), |name| {
                 let read_object = || archive.store.read_object(&name.format_path(), MAX_OBJECT_BYTES).ok();
                 let intact = source.verify_object(&reader, Some(self.log), name).ok().flatten();
                 intact
