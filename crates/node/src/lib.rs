@@ -40,6 +40,7 @@ mod metrics;
 mod peer_inbox;
 mod peer_metrics;
 mod peer_receiver;
+mod read_budget;
 mod readiness;
 mod reports;
 mod service;

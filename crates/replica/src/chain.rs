@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 /// Blocks that the log already holds stay in memory up to these limits, for feeds and lagging peers.
 const MAX_RECENT_BLOCKS: usize = 512;
 const MAX_RECENT_ENTRIES: u64 = 1 << 17;
-/// Retries and status checks hit the newest blocks many times. Receipts of older ones come from frames, uncached.
+/// Retries and status checks hit the newest blocks many times. An older one is not added to the cache.
 const MAX_RECEIPT_CACHE_ENTRIES: u64 = 3_000_000;
 const RECEIPT_CACHE_BYTES: usize = 128 << 20;
 const MAX_RECEIPT_CACHE_BLOCKS: usize = 8192;
@@ -174,8 +174,10 @@ impl FinalChain {
         finality: FinalityProof,
     ) -> Result<BlockReceipt, StorageError> {
         let (head, header) = (self.get_head(), finality.header);
-        let is_cached = head.height - header.height < MAX_RECEIPT_CACHE_BLOCKS as u64
-            && head.first_position - header.first_position < MAX_RECEIPT_CACHE_ENTRIES;
+        let key = (self.reader.get_replaced_segment_count(), header.height);
+        let is_cached = (head.height - header.height < MAX_RECEIPT_CACHE_BLOCKS as u64
+            && head.first_position - header.first_position < MAX_RECEIPT_CACHE_ENTRIES)
+            || self.receipt_indexes.lock().get(&key).is_some();
         if !is_cached && let Some(receipt) = self.reader.read_framed_receipt(&indexes, &finality)? {
             return Ok(receipt);
         }

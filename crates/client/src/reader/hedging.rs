@@ -14,6 +14,8 @@ use super::{Candidates, ReadRequest};
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// The same for large replies, and for long polls: an idle log still has a block every 200 ms.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Covers a round trip to another site, and the wait of a busy verifier for the certificate.
+const PARTITION_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const SERVER_HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(800);
 /// After this many hedges, each asks twice as many nodes, because a third of the stake may be silent. Doubling at once
@@ -44,7 +46,11 @@ fn is_bulk(query: &Query) -> bool {
 impl HedgeSchedule {
     /// `expected_delay` is the measured delay of the first node, if the caller chose it by that.
     pub fn for_node(request: &ReadRequest, expected_delay: Option<Duration>) -> Self {
-        let (query, is_cached) = (request.query, matches!(request.candidates, Candidates::Partition(_)));
+        let query = request.query;
+        if matches!(request.candidates, Candidates::Partition(_)) {
+            // A node of another partition must first index each block, so only a long delay demotes a member.
+            return Self::new(query, PARTITION_HEDGE_DELAY, BULK_HEDGE_DELAY);
+        }
         let delay = match (query, expected_delay) {
             (_, Some(delay)) => delay.min(HEDGE_DELAY) * 5 / 4 + PROOF_DURATION,
             (
@@ -54,7 +60,7 @@ impl HedgeSchedule {
                 | Query::PastBalance { .. },
                 _,
             ) => BULK_HEDGE_DELAY,
-            (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS && !is_cached => BULK_HEDGE_DELAY,
+            (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS => BULK_HEDGE_DELAY,
             _ => HEDGE_DELAY,
         };
         Self::new(query, delay, HEDGE_DELAY)
