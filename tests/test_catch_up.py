@@ -168,7 +168,8 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
         cluster.wait_until_ready(name)
     for name in cluster.node_names:
         cluster.wait_for_status(name, lambda status: status["history_start_height"] > 1, "has pruned")
-    cluster.stop_node(NODE, wipe=True, settings="")
+    mount_point = cluster.working_directory / "mount"
+    cluster.stop_node(NODE, wipe=True, settings=format_archives([mount_point]))
     cluster.start_node(NODE)
     cluster.wait_until_voting(NODE)
     cluster.wait_for_output(NODE, "postponed the backfill")
@@ -176,8 +177,9 @@ def test_pruned_log_is_audited_from_its_archive_and_a_wiped_node_gives_up_on_it(
     assert "invalid catch-up reply" not in cluster.read_output(NODE)
     backup = cluster.working_directory / "backup"
     assert "lacks heights 1 to" in cluster.run_failing_command("backup", NODE, "--output", backup)
-    cluster.stop_node(NODE, settings=format_archives([archive]))
-    cluster.start_node(NODE)
+    assert not cluster.wait_until_ready(NODE)["history_safe"]
+    mount_point.symlink_to(archive)
+    cluster.wait_for_status(NODE, lambda status: status["history_safe"], "lists the archive")
     wait_until(lambda: cluster.send_request("/v1/blocks/1", server=NODE)[0] == 200, f"{NODE} reads the archive")
 
     cluster.stop_node("verifier-0", wipe=True)
