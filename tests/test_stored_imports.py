@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from local_cluster import LocalCluster, make_transfer
+from retention_settings import format_retention
 from stored_imports import (
     EMPLOYEE,
     ISSUER,
@@ -21,7 +22,7 @@ from harness.cluster import wait_until
 from harness.workload import generate_id
 
 OTHER_NODE_NAMES = [name for name in NODE_NAMES if name != OBSERVER]
-RETENTION_SETTINGS = 'retention = "1s"\ntuning.snapshot_interval_entries = 500\n'
+RETENTION_SETTINGS = format_retention("1s") + "tuning.snapshot_interval_entries = 500\n"
 
 
 class RepeatedPaymentError(AssertionError):

@@ -73,7 +73,7 @@ async fn prune_verifiers(workspace: &Workspace, height: u64) {
     let pruning_nodes = || committee.get_verifiers().chain(committee.get_sequencers());
     workspace.expect_success("cluster down --dir cluster");
     for node in pruning_nodes() {
-        let settings = "worker_threads = 1\nretention = \"1s\"\nmin_archive_count = 0\nmin_archive_count = 0\ntuning.snapshot_interval_entries = 100\n";
+        let settings = "worker_threads = 1\nretention = \"1s\"\nmin_archive_count = 0\ntuning.snapshot_interval_entries = 100\n";
         fs::write(directory.get_node_config_path(&reader.get_node_name(node)), settings).unwrap();
     }
     workspace.expect_success("cluster up --dir cluster");

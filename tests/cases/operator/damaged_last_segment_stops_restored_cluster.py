@@ -9,6 +9,7 @@ import signal
 import time
 
 from case_support import IS_CONTROL, poll_until, run_case
+from retention_settings import format_retention
 from storage_support import PRUNING_SETTINGS, SHORT_WINDOW_OPTIONS, create_cluster, flip_bit
 
 NODE = "verifier-0"
@@ -20,7 +21,7 @@ def find_faults():
         cluster.start_all()
         cluster.wait_until_pruned([NODE], cluster.commit_transfer()["height"])
         # No further snapshot follows.
-        cluster.write_settings(NODE, 'retention = "5s"\n')
+        cluster.write_settings(NODE, format_retention("5s"))
         cluster.stop_process(NODE, signal.SIGTERM)
         cluster.start_all()
         payment = cluster.commit_transfer()
