@@ -17,10 +17,10 @@ use super::error::ServerError;
 use super::lookup::{LOOKUP_TIMEOUT, check_distinct_ids, split_batches};
 use super::server::Server;
 use super::{Client, ClientError, LookupItem, OutcomeReport, Shared};
-use crate::get_cluster_time_us;
 use crate::reader::Candidates;
 use crate::submitter::check_operations;
 use crate::verifier::Evidence;
+use crate::{PendingCause, get_cluster_time_us};
 
 /// A larger call is sent in order, one batch at a time.
 const BATCH_SIZE: usize = 4096;
@@ -138,6 +138,8 @@ pub(super) struct Submission<'a> {
     pub stops_at_403: bool,
     /// The `Retry-After` of a missing permission, which applies to this call alone.
     permission_retry_time: Option<Instant>,
+    /// Whether every gateway has just claimed that there is no capacity for `key`. One claim proves nothing.
+    is_key_refused: bool,
 }
 
 impl Client {
@@ -199,6 +201,7 @@ impl<'a> Submission<'a> {
             may_have_submitted: false,
             stops_at_403: false,
             permission_retry_time: None,
+            is_key_refused: false,
         }
     }
 
@@ -213,7 +216,7 @@ impl<'a> Submission<'a> {
                 // Nodes hold the outcomes whose reply was lost. Boxed, to keep the future of a healthy call small.
                 Box::pin(self.ask_nodes(collector)).await;
                 collector.accept_pruned_claims();
-                if collector.are_open_groups_undisclosed() {
+                if collector.are_open_groups_undisclosed() || self.is_key_refused {
                     break;
                 }
             }
@@ -263,6 +266,7 @@ impl<'a> Submission<'a> {
 
     async fn try_gateways(&mut self, collector: &mut Collector<'_>) -> Result<(), ClientError> {
         let (mut refusal, fallback_count) = (None, usize::from(self.has_nodes()));
+        let mut full_count = 0;
         for attempt in self.shared.gateways.iter_attempts(self.deadline, SUBMIT_TIMEOUT, fallback_count) {
             let operations = collector.iter_open_items().filter_map(LookupItem::get_operation);
             let attach_key =
@@ -285,6 +289,9 @@ impl<'a> Submission<'a> {
                         attempt.server.record_success();
                         return Ok(());
                     }
+                    // Released packages decode the same reply, so only its text can carry the cause.
+                    full_count +=
+                        usize::from(evidence.detail == PendingCause::KeyCapacityExceeded.to_string());
                     ServerError::Inconclusive(evidence.detail.clone())
                 }
                 Err(error) => error,
@@ -302,6 +309,7 @@ impl<'a> Submission<'a> {
                 collector.detail = Some(description);
             }
         }
+        self.is_key_refused = self.key.is_some() && full_count == self.shared.gateways.servers.len();
         let is_stopped =
             self.stops_at_403 && matches!(refusal, Some(ClientError::Refused { status: 403, .. }));
         refusal.filter(|_| is_stopped || !self.may_have_submitted).map_or(Ok(()), Err)
