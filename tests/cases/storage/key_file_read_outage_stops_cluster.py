@@ -17,6 +17,18 @@ TIMEOUT_SECONDS = 60
 READ_ERROR = "cannot read a run of keys"
 
 
+def submit_keys(cluster, indexes):
+    """Returns the log position of each key's first outcome."""
+    transfers = [
+        {"id": create_hex_id(), "debit": "1", "credit": "2", "amount": "1", "idempotency_key": f"order-{index}"}
+        for index in indexes
+    ]
+    status_code, body = cluster.send_request("gateway", "/v1/transfers", {"transfers": transfers})
+    if status_code != 200:
+        raise RuntimeError(f"the submission got {status_code}: {body}")
+    return [result.get("position") for result in body["results"]]
+
+
 def wait_for_stored_runs(cluster):
     """A node reads its runs from the first snapshot above the current height before it begins the second."""
     height = max(cluster.get_status(name)["height"] for name in cluster.nodes)
@@ -37,14 +49,9 @@ def find_faults():
         for name in faulty_names:
             cluster.start_process(name, environment)
         cluster.start_all()
+        positions = []
         for first_index in range(0, KEY_COUNT, BATCH_SIZE):
-            transfers = [
-                {"id": create_hex_id(), "debit": "1", "credit": "2", "amount": "1", "idempotency_key": f"order-{index}"}
-                for index in range(first_index, first_index + BATCH_SIZE)
-            ]
-            status_code, body = cluster.send_request("gateway", "/v1/transfers", {"transfers": transfers})
-            if status_code != 200:
-                raise RuntimeError(f"the submission got {status_code}: {body}")
+            positions += submit_keys(cluster, range(first_index, first_index + BATCH_SIZE))
         wait_for_stored_runs(cluster)
         trigger.touch()
         for name in faulty_names:
@@ -55,6 +62,14 @@ def find_faults():
         trigger.unlink()
         time.sleep(1)
         if poll_until(lambda: all(map(cluster.is_ready, cluster.nodes)), TIMEOUT_SECONDS):
+            for index in range(0, KEY_COUNT, KEY_COUNT // 10):
+                [position] = wait_until(
+                    lambda index=index: [it for it in submit_keys(cluster, [index]) if it is not None],
+                    TIMEOUT_SECONDS,
+                    f"an answer for key {index}",
+                )
+                if position != positions[index]:
+                    return [f"key {index} has the position {position}, expected {positions[index]}"]
             return []
         print({cluster.get_status(name).get("problem") for name in cluster.nodes})
         cluster.stop_process("verifier-0")
