@@ -63,7 +63,7 @@ fn copy_log(copier: &LogCopier, path: &Path, completeness: Completeness) -> Resu
 
     let reader = ArchiveReader::new(archive, epochs.clone())?;
     let mut ranges = reader.list_ranges(1..=head.height)?;
-    let first_height = (ranges.first().map_or(u64::MAX, |range| range.first_height))
+    let first_height = (reader.find_first_height()?.unwrap_or(u64::MAX))
         .min(source.get_pruned_height() + 1)
         .max(archive.read_expired_height()? + 1);
     ranges.extend(source.get_ranges());

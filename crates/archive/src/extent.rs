@@ -69,14 +69,19 @@ impl ArchiveReader<'_> {
     /// node that had pruned.
     pub fn read_expected_heights(&self) -> Result<RangeInclusive<u64>> {
         let (records, lineage) = (self.list_backup_records()?, self.epochs.get_lineage());
-        let recorded_height = records.iter().map(|record| record.first_height).min().unwrap_or(1);
-        let held_height = self.find_first_object(1)?.map_or(u64::MAX, |name| name.range.first_height);
-        let first_height = recorded_height.min(held_height).max(self.archive.read_expired_height()? + 1);
+        let first_height = if records.is_empty() { None } else { self.find_first_height()? };
+        let first_height = first_height.unwrap_or(1).max(self.archive.read_expired_height()? + 1);
         let surviving_records = (records.iter()).filter(|record| {
             lineage.check_survival(record.incarnation, record.last_height, &record.last_hash).is_ok()
         });
         let last_heights = surviving_records.map(|record| record.last_height);
         Ok(first_height..=last_heights.fold(self.catalog.find_last_height()?, u64::max))
+    }
+
+    /// Returns the lowest height that the archive holds or that a backup has recorded, if there is one.
+    pub(crate) fn find_first_height(&self) -> Result<Option<u64>> {
+        let recorded_heights = self.list_backup_records()?.into_iter().map(|record| record.first_height);
+        Ok(recorded_heights.chain(self.find_first_object(1)?.map(|name| name.range.first_height)).min())
     }
 
     /// Records a finished backup, and deletes the records that this one covers.

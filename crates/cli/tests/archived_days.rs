@@ -6,20 +6,24 @@ mod common;
 mod daily_log;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use attestlog_archive::{
     Archive, ArchiveError, ArchiveReader, Location, ObjectLimits, Store, restore_log, write_backup,
 };
-use attestlog_storage::{BackupSummary, Completeness, RealFileSystem, RestoredLog, open_archive};
+use attestlog_storage::{
+    BackupSummary, Completeness, DirectoryLock, File, FileSystem, OpenMode, RealFileSystem, RestoredLog,
+    RetentionConfig, StorageConfig, open_archive, open_store,
+};
 use attestlog_types::TransferId;
 use attestlog_types::epoch::EpochChain;
 use clap::Parser;
 use common::Workspace;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 const BLOCKS_PER_DAY: u64 = 10;
@@ -301,4 +305,59 @@ fn expiry_leaves_an_archive_that_restores_and_replays_and_that_no_backup_refills
     assert_eq!(restored.find_loadable_height().unwrap(), LAST_HEIGHT);
     assert_eq!(days.run_json(&format!("audit {ARCHIVE}"))["status"], "incomplete");
     assert_eq!(days.run_json(&format!("audit --replay --from height:30 {ARCHIVE}"))["valid"], true);
+}
+
+/// Runs its action before the first segment is opened.
+struct InterruptedFileSystem(Mutex<Option<Box<dyn FnOnce() + Send>>>);
+
+impl FileSystem for InterruptedFileSystem {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
+        // The lock keeps the other readers waiting.
+        if let Some(action) = self.0.lock().take_if(|_| path.extension() == Some("segment".as_ref())) {
+            action();
+        }
+        RealFileSystem.open_file(path, mode)
+    }
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        RealFileSystem.create_directory(path)
+    }
+    fn list_files(&self, path: &Path) -> io::Result<Vec<String>> {
+        RealFileSystem.list_files(path)
+    }
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
+        RealFileSystem.rename_file(from, to)
+    }
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        RealFileSystem.remove_file(path)
+    }
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        RealFileSystem.sync_directory(path)
+    }
+    fn lock_directory(&self, path: &Path) -> io::Result<Option<DirectoryLock>> {
+        RealFileSystem.lock_directory(path)
+    }
+}
+
+#[test]
+fn backup_of_a_node_that_prunes_meanwhile_is_whole_and_hides_no_lost_object() {
+    let days = Days::generate();
+    let (path, genesis) = (days.workspace.get_path("data"), days.epochs.get_genesis().clone());
+    let retention = Some(RetentionConfig { max_age: Duration::from_hours(1), has_archives: false });
+    let config = StorageConfig { retention, ..StorageConfig::default() };
+    let store = open_store(Arc::new(RealFileSystem), &path, genesis.clone(), config).unwrap();
+    let prune_log = move || (0..100).for_each(|_| _ = store.maintenance.run_step().unwrap());
+    let file_system = Arc::new(InterruptedFileSystem(Mutex::new(Some(Box::new(prune_log)))));
+    let location = days.workspace.get_path("new");
+    fs::create_dir(&location).unwrap();
+    let store = Store::connect(&Location::Directory(location), []).unwrap();
+    let archive = Archive::open_or_create(store, genesis.get_cluster_id()).unwrap();
+    let limits = ObjectLimits::default();
+    let summary =
+        write_backup(&archive, (file_system, &path), &days.epochs, Completeness::Whole, limits, &|_, _| {});
+    let BackupSummary { first_height, final_height, missing_ranges, has_state, .. } = summary.unwrap();
+    assert!(first_height > 1 && final_height == LAST_HEIGHT && missing_ranges.is_empty() && has_state);
+
+    assert_eq!(days.write_backup().unwrap().first_height, 1);
+    fs::remove_file(days.find_object(0)).unwrap();
+    assert!(days.write_backup().unwrap_err().to_string().contains("lacks heights 1 to 10"));
 }
