@@ -17,6 +17,7 @@ An archive is a directory or `s3://BUCKET/PREFIX`. A reader trusts neither the s
 | `logs/INCARNATION/blocks/DAY-HEIGHT-POSITION/NAME` | A permanent block object. The prefix names the UTC day and its first block. |
 | `logs/INCARNATION/tails/NAME` | A block object that ends at a backup's head |
 | `logs/INCARNATION/snapshots/TIME-HEIGHT.HASH` | A finality proof and the state manifest of its block |
+| `logs/INCARNATION/backups/FIRST-LAST.HASH`, `expired/HEIGHT` | Empty. They record [a finished backup and an expiry](archive-commands.md). |
 | `chunks/INDEX-COUNT-ROOT` | One chunk of a state |
 | `logs/INCARNATION/history/TIME-FIRST-END.HASH`, `history-parts/HASH` | The account index of one snapshot interval, by its positions |
 
@@ -84,7 +85,7 @@ No manifest or head pointer exists, so nothing can disagree with the objects. An
 | An object | One unconditional `PUT`, or a synced file that is renamed | Its name determines its content, so a race or a retry writes the same data. The same call repairs a damaged object. |
 | `archive.json` | `If-None-Match: *`, only into an empty location, and then read again | Two clusters must not share a prefix. It is the only conditional write. |
 | Multipart uploads | None | An object is far below the 5 GiB of one request, and its name is known only at its end. |
-| Deleting | Only a tail, after its blocks were read back from permanent objects or a higher tail; later, expiry | Two backups can never delete each other's only copy. |
+| Deleting | Only a tail, after its blocks were read back from permanent objects or a higher tail, and what an expiry cuts off | Two backups can never delete each other's only copy. |
 
 Credentials come from the `AWS_*` variables. Without any, `object_store` asks the instance metadata service, so that case is refused unless `AWS_METADATA_ENDPOINT` is set. Its directories need `with_fsync`, which is off by default.
 

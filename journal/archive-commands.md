@@ -1,0 +1,49 @@
+# Backups, restores and audits on archives
+
+**Problem.** Every backup was a full copy, every audit started at the genesis and failed once a node had pruned, and a past balance took a minute for each day of age.
+None of the commands could use a bucket. [archive-objects.md](archive-objects.md) specifies the objects that they now read and write.
+
+## Measurements
+
+Two logs from `cargo run --release -p attestlog-tools --example generate_archive -- DATA --accounts 1000000 --transfers N --transfers-per-day 3000000 --archive ARCHIVE --skip-last-backup`:
+10 and 100 days, 31 verifiers, 100 transfers an envelope, 0.64 and 6.9 GiB as archives. **They lay in memory (tmpfs), because the disk had no room, so no figure is for a cold cache.**
+The commands had 16 cores of a busy virtual machine, four of which also ran another job. Times are of the whole process, in alternating runs.
+
+| Command | 30 million | 300 million | Required |
+| --- | --- | --- | --- |
+| `audit --replay --resume`, one more day | 1.08, 1.00, 1.08 s | 1.01, 1.03, 0.96 s | The same within 20% |
+| `export statement` of a middle day, all accounts | 1.44, 1.53, 1.68 s | 1.00, 1.23, 0.81 s | The same within 20% |
+| `lookup --archive`, with its receipt | 31, 29, 28 ms | 33, 29, 29 ms | 1 s |
+| `audit --replay`, million transfers/s | 7.7, 7.7 | 12.5 | 5 |
+
+A day here is 3 million transfers and a million accounts. The customer's has 60 and 40 times as many, and the daily rows grow with both.
+A replay takes 0.9 µs of processor time a transfer, so 16 cores cannot pass 18 million a second.
+
+**Missed:** one account's statement in 1 s. `export statement --account` and `history --archive` read the day's blocks and, for the statement, the whole snapshot. Only nodes use the account index.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What a second backup trusts | The names in the archive, with one hash compared against the source for each run of blocks. It lists each day once. | Walking the objects with a header read for each, as a node's writer does: 1.3 million reads after seven years. Reading them back: that is the full copy again. |
+| How a restore tells a pruned source from lost first objects, and an older backup from a lost tail | An empty object, `logs/INCARNATION/backups/FIRST-LAST.HASH`, written after a backup has succeeded. It can only make a command refuse, or excuse the start. | No record, as for a node's archive: deleting the last object silently restored an earlier height, which the old manifest had prevented. A record written first: a killed nightly backup would have made a good location refuse to restore. |
+| The order of writes | Objects are encoded and read back in parallel, but stored in order | Parallel stores: a kill leaves a gap, and the restore then needs `--allow-gaps`. |
+| Where a resumed replay gets its state | The later of a file beside the record, and the source's snapshot | Snapshots alone: a node has none as old as yesterday's audit. The file alone: saving it after each of a parallel replay's days would hold every ledger until the earlier days had ended. |
+| Who verifies an archive's blocks for a tool | The object, whole, and the tool only links the batches | Undecoded spans for the tool's own verifier: an audit would then skip the frames' proofs and the id index, on which receipts rely. The cost is one more hash of each entry. |
+| An absent id in `lookup --archive` | The verified blocks of its whole window | The id indexes, which a faulty writer can falsify. They only find a receipt. |
+| The old files after an import in place | Moved to `imported/` | Deleted as they are converted: that saves the space, but a block without a certificate above it cannot be converted. |
+| Giving up archived blocks in a recovery | `--without-archives` | Moving the archive aside, as before. The nodes share it, and one with `retention` and no archive would discard blocks. |
+
+Periods of a parallel replay need no trust in the snapshots: a period ends by computing the state root that the next one's snapshot was checked against, and the ids of its window come from linked blocks.
+
+## Expiry and a running writer
+
+A writer skips a chunk that it finds. An expiry may delete that chunk before the writer's manifest appears, if only expired manifests name it. An age limit on chunks would only shrink that window.
+Instead the expiry writes `expired/HEIGHT.running` and then lists the manifests, while a writer stores its manifest and then looks for that marker before its read-back. One of them always sees the other.
+`expired/HEIGHT` stays, or the next backup of a node without retention would write the expired days again.
+
+## Limits
+
+- Blocks between the last certificate and a gap, up to a second of them, are in no backup. The old backups held them, though nothing could prove them.
+- `recover list-lost` reads the latest incarnation of an archive. The replaced objects of an archive that has continued are kept, but no command lists them.
+- An audit of a data directory or of running nodes is one period, so a kill loses its progress.
