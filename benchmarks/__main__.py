@@ -47,7 +47,8 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--start-timeout", type=float, default=120, help="seconds until nodes are ready (%(default)s)")
     run.add_argument("--connect-seconds", type=int, default=3, help="the time for bench to connect (%(default)s)")
     run.add_argument("--perf", type=Path, metavar="PATH", help="write profile.txt for each run with this perf binary")
-    run.add_argument("--audit", action="store_true", help="compare the nodes and replay the log after each run")
+    audit_help = "compare the nodes and the receipts, and replay the log (after runs with a fault)"
+    run.add_argument("--audit", action=argparse.BooleanOptionalAction, help=audit_help)
     for command in (run, summarize):
         command.add_argument("--details", action="store_true", help="also print where the time goes")
     return parser
@@ -86,6 +87,9 @@ def measure_variants(arguments: argparse.Namespace) -> list[Record]:
     hosts, coordinator = {*arguments.load_hosts, *(node.host for node in nodes)}, arguments.load_hosts[0]
     if arguments.host not in hosts:
         raise ValueError(f"--host {arguments.host} has no node and is not in --load-hosts")
+    node_hosts = {node.host for node in nodes} - set(arguments.load_hosts)
+    if len(node_hosts) < len(nodes) and any(load.fault.startswith("cut") for load in loads):
+        raise ValueError("a cut needs a host for each node, apart from --load-hosts")
     records = []
     with (
         tempfile.TemporaryDirectory(prefix="attestlog-benchmark-", dir=arguments.data) as data_directory,

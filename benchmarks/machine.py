@@ -15,11 +15,13 @@ from typing import Any
 from .agreement import check_agreement, replay_log
 from .barrier import Barrier
 from .blocks import describe_blocks
-from .faults import apply_fault, sleep_until
-from .plan import Load, Node
+from .faults import FaultInjector, sleep_until
+from .plan import NODE_FAULTS, TIMED_FAULTS, Load, Node
+from .receipts import check_receipts
+from .recovery import compute_recovery
 from .samples import MAX_PROFILE_SECONDS, describe_samples, record_samples
 from .servers import Server, Variant, format_hosts_file
-from .usage import compute_rates, read_machine_counters, read_peak_mebibytes, read_process_counters
+from .usage import compute_rates, read_machine_counters, read_peak_mebibytes, read_process_counters, read_processor_type
 
 DRAIN_SECONDS = 10
 REPORT_SECONDS = 10
@@ -40,7 +42,8 @@ class Machine:
     start_timeout: float
     connect_seconds: int
     perf: Path | None
-    audits_log: bool
+    # By default, only runs with a fault are audited.
+    audits_log: bool | None
     barrier: Barrier
 
     def create_templates(self, variants: list[Variant], account_count: int, seed: str, genesis_time: int) -> None:
@@ -77,17 +80,16 @@ class Machine:
                 return record | {"errors": errors}
 
             start_time = self.barrier.broadcast_value(round(time.time() + self.connect_seconds))
-            run = Run(self, variant, load, directory, output_directory, start_time)
+            is_audited = load.fault != "none" if self.audits_log is None else self.audits_log
+            run = Run(self, variant, load, directory, output_directory, start_time, is_audited)
             results = self.barrier.gather_values(run.measure_machine(servers))
             if self.barrier.is_coordinator:
                 record |= run.merge_results(results)
             # The nodes run until the coordinator has read their traces.
             self.barrier.broadcast_value(None)
-            if self.audits_log:
-                node_servers = [server for server in servers if server.name != "gateway"]
-                errors = check_agreement(node_servers, self.barrier, time.monotonic() + self.start_timeout)
-                record["audit"], replay_errors = replay_log(node_servers, variant, directory, self.barrier)
-                record["errors"] = record.get("errors", []) + errors + replay_errors
+            if is_audited:
+                fields, errors = run.audit_cluster([server for server in servers if server.name != "gateway"])
+                record |= fields | {"errors": record.get("errors", []) + errors}
         return record
 
     def list_http_ports(self, load: Load) -> dict[str, int]:
@@ -103,23 +105,49 @@ class Run:
     directory: Path
     output_directory: Path
     start_time: int
+    is_audited: bool
+
+    def list_load_indexes(self) -> list[int]:
+        return [index for index, host in enumerate(self.machine.load_hosts) if host == self.machine.host]
+
+    def get_history_path(self, load_index: int) -> Path:
+        return self.directory / f"history-{load_index}.csv"
+
+    def audit_cluster(self, servers: list[Server]) -> tuple[Record, list[str]]:
+        """The coordinator gets the record's fields and the errors of all machines."""
+        barrier = self.machine.barrier
+        errors = check_agreement(servers, barrier, time.monotonic() + self.machine.start_timeout)
+        history_paths = list(filter(Path.exists, map(self.get_history_path, self.list_load_indexes())))
+        with ThreadPoolExecutor() as pool:
+            comparison = pool.submit(check_receipts, self.variant, self.directory, history_paths)
+            report, replay_errors = replay_log(servers, self.variant, self.directory, barrier)
+            comparisons = barrier.gather_values(comparison.result())
+        # The nodes run until every load host has exported the log.
+        barrier.broadcast_value(None)
+        errors += replay_errors + [error for _, host_errors in comparisons for error in host_errors]
+        return {"audit": report, "compared_count": sum(count for count, _ in comparisons)}, errors
 
     def measure_machine(self, servers: list[Server]) -> Record:
-        load_indexes = [index for index, host in enumerate(self.machine.load_hosts) if host == self.machine.host]
-        with ThreadPoolExecutor(len(servers) + len(load_indexes) + 1) as pool:
+        machine, load_indexes = self.machine, self.list_load_indexes()
+        injector = FaultInjector(
+            self.load, self.start_time, machine.nodes, machine.host, machine.barrier, machine.start_timeout
+        )
+        with ThreadPoolExecutor(len(load_indexes) + 2) as pool:
             profile = pool.submit(self.record_profile)
             benches = pool.map(self.run_bench, load_indexes)
-            faults = pool.map(lambda it: apply_fault(self.load, self.start_time, it, self.machine.nodes), servers)
+            faults = pool.submit(injector.apply_fault, servers)
             machine_usage, nodes = self.measure_usage(servers)
-            for server, was_affected in zip(servers, faults, strict=True):
-                nodes[server.name]["had_fault"] = was_affected
+            for name, node in nodes.items():
+                node |= faults.result().get(name, {}) | {"had_fault": name in faults.result()}
             outputs = list(benches)
         if self.machine.perf:
             text = describe_samples(self.machine.perf, self.directory / "perf.data", profile.result())
             (self.output_directory / "profile.txt").write_text(text)
         for server in servers:
             (self.output_directory / f"{server.name}.metrics").write_text(server.request_text("/metrics"))
-        errors = [server.find_exit_error() for server in servers] + [output.get("error") for output in outputs]
+        errors = [server.find_exit_error() for server in servers] + [
+            it.get("error") for it in (*outputs, *nodes.values())
+        ]
         return {
             "nodes": nodes,
             "generators": [
@@ -155,6 +183,7 @@ class Run:
             status = server.read_status()
             nodes[server.name] = {
                 "machine": machine_usage,
+                "processor": read_processor_type(),
                 "process": compute_rates(first, last, seconds),
                 "peak_mebibytes": read_peak_mebibytes(server.process.pid),
                 "view_count": status["view"] - first_view if first_view is not None and "view" in status else None,
@@ -168,6 +197,7 @@ class Run:
         options += ["--start-at", self.start_time, *load.list_host_options(load_index, len(self.machine.load_hosts))]
         options += [f"--duration={load.seconds}s", f"--warmup={load.warmup_seconds}s"]
         options.append(f"--drain-timeout={DRAIN_SECONDS}s")
+        options += ["--history", self.get_history_path(load_index)] if self.is_audited else []
         command = [str(self.variant.binary), "bench", *map(str, options)]
         log_path, report_path = (self.output_directory / f"bench-{load_index}.{suffix}" for suffix in ("log", "json"))
         with log_path.open("w") as log, report_path.open("w") as output:
@@ -203,12 +233,16 @@ class Run:
             "nodes": {name: node for result in results for name, node in result["nodes"].items()},
             "generators": [generator for result in results for generator in result["generators"]],
         }
+        if self.load.fault in NODE_FAULTS and not any(node["had_fault"] for node in record["nodes"].values()):
+            record["errors"].append(f"{self.load.fault} found no leader, or no verifier below a third of the stake")
         if len(histograms) < len(self.machine.load_hosts):
             return record
         paths = [self.directory / f"gathered-{index}.json" for index in range(len(histograms))]
         for path, histogram in zip(paths, histograms, strict=True):
             path.write_text(json.dumps(histogram))
         record["report"] = json.loads(self.variant.run_command("bench", "merge", "--json", *paths))
+        if self.load.fault in TIMED_FAULTS:
+            record["recovery"] = compute_recovery(self.load, record["report"]["series"])
         # The report has this share only for the median and the slowest 1%.
         buckets = [bucket for histogram in histograms for bucket in histogram["stages"]["buckets"].values()]
         if sampled_count := sum(bucket["transfer_count"] for bucket in buckets):

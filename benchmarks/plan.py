@@ -8,9 +8,12 @@ from itertools import cycle
 
 WARMUP_SECONDS = 2
 # From the end of the warm-up.
-FAULT_START_SECONDS, FAULT_END_SECONDS = 2, 6
-SIGNAL_FAULTS = [f"{action}:{target}" for action in ("kill", "pause") for target in ("leader", "third", "most")]
-FAULTS = ["none", "stall", *SIGNAL_FAULTS]
+FAULT_DELAY_SECONDS = 2
+FAULT_SECONDS = 4
+TARGETS = ("leader", "verifier", "third", "site", "most")
+NODE_FAULTS = [*(f"{action}:{target}" for action in ("kill", "pause", "cut") for target in TARGETS), "wipe:verifier"]
+TIMED_FAULTS = ["surge", *NODE_FAULTS]
+FAULTS = ["none", "stall", *TIMED_FAULTS]
 SEQUENCER_COUNT = 4
 MAX_STAKE = 31
 PORTS_PER_NODE = 3
@@ -28,6 +31,13 @@ class Load:
     warmup_seconds: int
     large_client_count: int
     large_share: float
+    # In seconds from the start of the load.
+    fault_start: int
+    fault_seconds: int
+
+    @property
+    def fault_end(self) -> int:
+        return self.fault_start + self.fault_seconds
 
     @property
     def uses_gateway(self) -> bool:
@@ -41,6 +51,8 @@ class Load:
             large_share = self.large_share * large_count / self.large_client_count
             share = large_share + (1 - self.large_share) / host_count
             options += [f"--large-clients={large_count}", f"--large-share={large_share and large_share / share:.6g}"]
+        if self.fault == "surge":
+            options += [f"--surge-start={self.fault_start}s", f"--surge-duration={self.fault_seconds}s"]
         if not self.uses_gateway:
             client_count = self.client_count // host_count
             options += [f"--clients={client_count}", f"--first-submitter={host_index * client_count}"]
@@ -52,15 +64,21 @@ def parse_load(line: str) -> Load:
     parser.add_argument("--warmup-seconds", type=int, default=WARMUP_SECONDS)
     parser.add_argument("--large-clients", dest="large_client_count", type=int, default=0)
     parser.add_argument("--large-share", type=float, default=DEFAULT_LARGE_SHARE)
+    parser.add_argument("--fault-start", type=int)
+    parser.add_argument("--fault-seconds", type=int, default=FAULT_SECONDS)
     try:
         label, seconds, rate, client_count, fault, *options = line.split()
         runner_options, bench_options = parser.parse_known_args(options)
+        if runner_options.fault_start is None:
+            runner_options.fault_start = runner_options.warmup_seconds + FAULT_DELAY_SECONDS
         load = Load(label, int(seconds), int(rate), int(client_count), fault, bench_options, **vars(runner_options))
     except (ValueError, argparse.ArgumentError):
         raise ValueError(f"expected LABEL SECONDS RATE CLIENTS FAULT [OPTION]..., found {line!r}") from None
     if fault not in FAULTS:
         raise ValueError(f"the fault of {label} is {fault!r}; expected one of {', '.join(FAULTS)}")
-    min_seconds = load.warmup_seconds + (FAULT_END_SECONDS if fault in SIGNAL_FAULTS else 0)
+    if min(load.fault_start, load.fault_seconds) < 1:
+        raise ValueError(f"--fault-start and --fault-seconds of {label} must be at least 1")
+    min_seconds = max(load.warmup_seconds, load.fault_end if fault in TIMED_FAULTS else 0)
     if load.seconds <= min_seconds:
         raise ValueError(f"{label} lasts {seconds} s; with the fault {fault} it must exceed {min_seconds} s")
     return load

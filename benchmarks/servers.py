@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import shutil
 import subprocess
 import time
 import urllib.request
@@ -44,7 +45,7 @@ class Server:
     """The process of a node, or of the gateway."""
 
     def __init__(self, name: str, http_port: int, binary: Path, directory: Path, log_path: Path) -> None:
-        self.name, self.log_path = name, log_path
+        self.name, self.log_path, self.data_directory = name, log_path, directory / "data" / name
         self.url = f"http://127.0.0.1:{http_port}"
         self.token = (directory / "client/token").read_text().strip()
         arguments = ["gateway"] if name == "gateway" else ["node", "--name", name]
@@ -58,6 +59,9 @@ class Server:
     def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def delete_data(self) -> None:
+        shutil.rmtree(self.data_directory)
 
     def request_text(self, path: str) -> str:
         """Returns an empty string if the server does not answer."""

@@ -1,6 +1,6 @@
 """Formats the records of runs. Times are in ms."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from statistics import fmean, median, median_low
 
@@ -50,6 +50,13 @@ def format_run(record: Record) -> str:
             names = sorted(name for name, node in record["nodes"].items() if node["had_fault"])
             targets = " ".join(names) if 0 < len(names) <= 2 else f"{len(names)} nodes"
             parts.append(f"gap {report['longest_gap_ms']}, {record['fault']} on {targets}")
+        if recovery := record.get("recovery"):
+            text = "p99 back to {baseline_p99_ms:.0f} in {start_seconds} and {end_seconds} s, slow for {slow_seconds} s"
+            parts.append(text.format_map(recovery))
+        if rejoin_times := [node["rejoin_seconds"] for node in record["nodes"].values() if "rejoin_seconds" in node]:
+            parts.append(f"rejoined in {min(rejoin_times):.1f} to {max(rejoin_times):.1f} s")
+    if "compared_count" in record:
+        parts.append(f"compared {record['compared_count']} outcomes")
     if audit := record.get("audit"):
         parts.append(f"replayed to height {audit['height']} in {audit['seconds']:.0f} s")
     if errors := record["errors"]:
@@ -95,6 +102,7 @@ def describe_details(record: Record) -> Iterable[str]:
         yield f"  the busiest: {format_mean_rates([busiest])}"
         max_withheld = max(node["machine"]["withheld"] for node in nodes)
         yield f"  machine: {format_mean_rates([node['machine'] for node in nodes])}; most withheld {max_withheld:.2f}"
+        yield f"  processors: {format_values(dict(Counter(node.get('processor', '?') for node in nodes)), 0)}"
     generators = record["generators"]
     peak_mebibytes = max(it.get("peak_mebibytes", 0) for it in generators)
     yield f"bench's cores: {format_mean_rates([it.get('process', {}) for it in generators])}; peak {peak_mebibytes} MiB"

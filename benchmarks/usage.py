@@ -21,6 +21,13 @@ def read_machine_counters() -> Counters:
     return counters
 
 
+def read_processor_type() -> str:
+    """Virtual machines hide the model's name, so the family and model numbers follow it."""
+    lines = Path("/proc/cpuinfo").read_text().partition("\n\n")[0].splitlines()
+    fields = {name.strip(): value.strip() for name, _, value in (line.partition(":") for line in lines)}
+    return " ".join(fields.get(name, "?") for name in ("model name", "cpu family", "model"))
+
+
 def read_process_counters(process_id: int) -> Counters:
     """Returns seconds in user mode, in the kernel and waiting for a core, and the first two by `[thread name]`."""
     counters: Counters = defaultdict(float)

@@ -12,6 +12,9 @@ Each series had new virtual machines. Their processors were Zen 3 (no AVX-512), 
 3. Does the load hold for 10 minutes, with snapshots and a growing state, and do the nodes agree afterwards?
 4. At the end: how do the load, its variants, the overloads and 25,000/s compare with the release, and what do faults cost at this rate?
 5. How does one machine of 32 cores compare with Jolteon now? It needs a machine that runs nothing else.
+6. Why is p99 over 1 s while a third of the stake is down, and 5 s after its restart? What do a pause, a partition and the loss of a site cost? One machine has no relays by site,
+   and too few cores for 31 verifiers at this rate. What does a verifier spend its processor time on, under this load and in overload?
+7. Which changes to windows, reports and the client's linger help while the quorum needs a slow verifier, and after a surge? The simulator has no shared connections. What do returning nodes still cost?
 
 ## The steps
 

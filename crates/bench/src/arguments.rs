@@ -103,6 +103,13 @@ pub struct LoadOptions {
     /// Draw every account uniformly: no busy wallets, merchants or fee account.
     #[arg(long, conflicts_with = "trace", help_heading = "Generated traffic")]
     pub uniform_accounts: bool,
+    /// Send transfers at twice --rate from this time on, for --surge-duration. Reads keep their rate.
+    #[arg(long, value_parser = parse_limited_duration, conflicts_with = "trace", help_heading = "Generated traffic")]
+    pub surge_start: Option<Duration>,
+    /// How long the rate is doubled.
+    #[arg(long, default_value = "5s", value_parser = parse_limited_duration, requires = "surge_start")]
+    #[arg(help_heading = "Generated traffic")]
+    pub surge_duration: Duration,
 
     /// The most transfers under one signature. A linked group is never split.
     #[arg(long, default_value_t = 2048, value_parser = value_parser!(u32).range(1..=MAX_ENVELOPE_OPERATIONS as i64))]

@@ -23,8 +23,8 @@ use crate::recorder::{FinishedRead, FinishedTransfer, Recorder, TransferResult};
 use crate::stages::{StageCollector, StageProfile};
 use crate::target::Target;
 use crate::workload::{
-    Batch, IdSource, Mix, Population, ReadKind, ReadSchedule, Trace, TraceSettings, Traffic, TrafficSettings,
-    Workload, generate_lookups, generate_reads, load_reads,
+    Batch, IdSource, Mix, Population, ReadKind, ReadSchedule, Surge, SurgeInterval, Trace, TraceSettings,
+    Traffic, TrafficSettings, Workload, generate_lookups, generate_reads, load_reads,
 };
 use crate::{BenchArguments, BenchCommand, BenchReport, LoadOptions};
 
@@ -139,6 +139,17 @@ fn wait_for_start(start_at: Option<SystemTime>) -> Result<(Instant, u64)> {
     Ok((start_time, start_at.duration_since(UNIX_EPOCH)?.as_micros() as u64))
 }
 
+fn get_surge_interval(options: &LoadOptions) -> Result<SurgeInterval> {
+    let (start, duration) = options.surge_start.map(|it| (it, options.surge_duration)).unwrap_or_default();
+    ensure!(
+        start + duration <= options.duration,
+        "the surge ends at {:?}, after --duration, which is {:?}",
+        start + duration,
+        options.duration
+    );
+    Ok(SurgeInterval { start_us: start.as_micros() as u64, duration_us: duration.as_micros() as u64 })
+}
+
 /// What is still to be sent.
 struct Schedule {
     transfers: Box<dyn Workload>,
@@ -202,8 +213,10 @@ impl Schedule {
         let reads_per_payment =
             options.reads_per_payment.unwrap_or(reads_per_transfer * settings.get_mean_payment_length());
         let reads = generate_reads(&settings, reads_per_payment, population.clone(), random.random());
-        let traffic =
-            Mix::new(Traffic::new(settings, population, random.random()), options.mix, random.random());
+        let interval = get_surge_interval(options)?;
+        let duration_us = settings.duration_us + interval.duration_us;
+        let payments = Traffic::new(TrafficSettings { duration_us, ..settings }, population, random.random());
+        let traffic = Mix::new(Surge { payments, interval }, options.mix, random.random());
         let lookups = generate_lookups(&settings, options.lookups_per_payment, random.random());
         Ok(Self::new(traffic, [reads, lookups]))
     }

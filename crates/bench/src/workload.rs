@@ -3,6 +3,7 @@
 mod mix;
 mod population;
 mod reads;
+mod surge;
 mod trace;
 mod traffic;
 
@@ -16,6 +17,7 @@ pub(crate) use population::Population;
 pub(crate) use reads::{
     ReadKind, ReadSchedule, ReadSubject, ScheduledRead, generate_lookups, generate_reads, load_reads,
 };
+pub(crate) use surge::{Surge, SurgeInterval};
 pub use trace::Shard;
 pub(crate) use trace::{Trace, TraceSettings};
 pub(crate) use traffic::{Traffic, TrafficSettings};
