@@ -9,7 +9,6 @@
 mod credits;
 mod envelope;
 mod events;
-mod knob;
 mod limits;
 mod message;
 mod own_stream;

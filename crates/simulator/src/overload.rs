@@ -55,7 +55,7 @@ pub fn create_overload_setup(seed: u64, model: CostModel, transfers_per_second: 
     Setup {
         intake_limits: Some(IntakeLimits { block_operations }),
         cost_model: Some(model),
-        traffic: Some(Traffic { transfers_per_second, max_envelope_operations, payments_per_event: 2 }),
+        traffic: Some(Traffic { transfers_per_second, max_envelope_operations }),
         submitter_count: 41,
         payment_interval_us: 20 * MILLISECOND,
         snapshot_interval_entries: u64::MAX,
@@ -121,7 +121,7 @@ pub fn run_overload(
     })
 }
 
-pub(crate) fn compute_p99_us<'a>(payments: impl Iterator<Item = &'a Payment>, now_us: u64) -> u64 {
+fn compute_p99_us<'a>(payments: impl Iterator<Item = &'a Payment>, now_us: u64) -> u64 {
     let mut latencies_us: Vec<_> = payments.map(|it| it.receipt_us.unwrap_or(now_us) - it.sent_us).collect();
     latencies_us.sort_unstable();
     latencies_us.get(latencies_us.len() * 99 / 100).copied().unwrap_or(0)

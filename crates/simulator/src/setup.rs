@@ -71,8 +71,6 @@ pub struct Setup {
     /// Replaces `max_execution_delay_us` for the executor. It is off by default because faults need no heavy load,
     /// and tests of overload turn it on. See `journal/simulated-overload.md`.
     pub cost_model: Option<CostModel>,
-    /// Scales the costs of these nodes.
-    pub cost_percents: BTreeMap<NodeIndex, u64>,
     /// That of the genesis, by default the latest. `None` is the initial version, which a log of release 0.2.0 has.
     pub protocol_version: Option<u16>,
     /// Uses Ed25519, and passes every message through its wire encoding.
@@ -121,7 +119,6 @@ impl Setup {
             payment_interval_us: 50 * MILLISECOND,
             traffic: None,
             cost_model: None,
-            cost_percents: BTreeMap::new(),
             protocol_version: Some(get_latest_version()),
             uses_real_signatures: false,
             prints_trace: false,

@@ -7,7 +7,6 @@ use attestlog_types::budget::ResendBackoff;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::knob::knob;
 use super::limits::{IntakeLimits, MAX_LAG_US, MAX_OWN_DELAY_US, REPAIR_INTERVAL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
@@ -53,13 +52,7 @@ pub(super) struct OwnStream {
     /// The sum of this sequencer's terms so far.
     led_us: u64,
     /// How far it has fallen behind the promised rate while its window held envelopes back.
-    deficit_us: u64,
-    /// The oldest batch's wait, less what the stream has gained on the promised rate.
-    lag_us: u64,
-    /// The length of the current own term so far.
-    term_us: u64,
-    /// For how much longer `deficit_us` blames no leader, because the last own term has left it too.
-    overload_us: u64,
+    pub deficit_us: u64,
     recipients: BTreeMap<NodeIndex, Recipient>,
 }
 
@@ -78,9 +71,6 @@ impl OwnStream {
             is_leading: false,
             led_us: 0,
             deficit_us: 0,
-            lag_us: 0,
-            term_us: 0,
-            overload_us: 0,
             recipients: BTreeMap::new(),
         }
     }
@@ -112,21 +102,6 @@ impl OwnStream {
         } else {
             self.deficit_us.saturating_sub(elapsed_us)
         };
-        self.lag_us += elapsed_us;
-        self.overload_us = self.overload_us.saturating_sub(elapsed_us);
-        if self.is_leading {
-            self.term_us += elapsed_us;
-        } else if std::mem::take(&mut self.term_us) >= MAX_LAG_US {
-            self.overload_us = u64::from(has_queue && self.deficit_us >= knob!("DEF", 400) * 1000)
-                * knob!("MEMORY", 0)
-                * 1000;
-        }
-    }
-
-    pub fn get_lag_us(&self, wait_us: u64) -> u64 {
-        let wait_us =
-            if wait_us < knob!("SERVED", 0) * 1000 { wait_us.min(self.lag_us + 10_000) } else { wait_us };
-        wait_us.max(u64::from(self.overload_us == 0) * self.deficit_us)
     }
 
     pub fn get_position(&self) -> StreamPosition {
@@ -187,12 +162,10 @@ impl OwnStream {
             }
             let repaid_us = batch.weight as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();
             self.deficit_us = self.deficit_us.saturating_sub(repaid_us);
-            self.lag_us = self.lag_us.saturating_sub(repaid_us);
             self.weight -= batch.weight;
             self.first_open_number += 1;
             self.batches.pop_front();
         }
-        self.lag_us = self.lag_us.min(self.batches.front().map_or(0, |batch| now_us - batch.append_us));
         let held_batch = self.batches.front().filter(|batch| self.led_us - batch.led_us < MAX_OWN_DELAY_US);
         self.held_us = held_batch.map_or(0, |batch| now_us - batch.append_us);
     }

@@ -73,7 +73,7 @@ impl Intake {
         let omitted =
             omitted.filter(|_| has_new_block && !self.has_share_of_full_tip(search.sequencer_count));
         // A short wait proves little while a small window holds the rest back.
-        let lag_us = self.own_stream.get_lag_us(wait_us);
+        let lag_us = wait_us.max(self.own_stream.deficit_us);
         // Under load a handover itself causes a lag, and a report of that would cause the next handover.
         let is_view_new = search.now_us < search.view_start_us + NEW_VIEW_GRACE_US;
         let max_lag_us = MAX_LAG_US + search.block_interval_us + u64::from(is_view_new) * NEW_VIEW_GRACE_US;

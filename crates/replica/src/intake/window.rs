@@ -4,7 +4,6 @@
 //! that is more. Light traffic says nothing about that, and leaves it unchanged. A liar can delay anything in its terms, so
 //! only this sequencer's own terms shrink it below the initial size.
 
-use super::knob::knob;
 use super::limits::{
     BACKLOG_EXECUTION_US, IntakeLimits, MAX_LAG_US, MAX_TARGET_LATENCY_US, PRIORITY_DELAY_US,
     TARGET_LATENCY_US,
@@ -77,7 +76,7 @@ impl Window {
 
     fn get_target_us(&self) -> u64 {
         // Across sites, an envelope's hops, the wait for a block and jitter take that long without any queue.
-        let target_us = (5 * self.block_latency_us).clamp(TARGET_LATENCY_US, knob!("TARGET", 300) * 1000);
+        let target_us = (5 * self.block_latency_us).clamp(TARGET_LATENCY_US, MAX_TARGET_LATENCY_US);
         target_us.max(2 * self.block_latency_us) + self.block_interval_us
     }
 
@@ -117,7 +116,7 @@ impl Window {
             ((served_weight * target_us / latency_us.max(1)) as usize).clamp(min_size, max_size)
         };
         // Under a slow leader the latency would otherwise pass the clients' retry timeout, and they would copy everything.
-        let max_latency_us = target_us.max(knob!("TARGET", 300) * 1000 + self.block_interval_us);
+        let max_latency_us = target_us.max(MAX_TARGET_LATENCY_US + self.block_interval_us);
         let mut limit = max_size;
         if sample.latency_us > max_latency_us {
             limit = estimate_size(max_latency_us, sample.latency_us).max(self.limits.get_initial_window());

@@ -4,7 +4,7 @@ mod contents;
 mod processor;
 
 use attestlog_network::Lane;
-use attestlog_types::{NodeIndex, mock_signature};
+use attestlog_types::mock_signature;
 
 pub(crate) use self::contents::{Contents, decode_request_envelopes};
 use self::processor::Job;
@@ -151,7 +151,6 @@ impl World {
         compute_cost_ns: impl FnOnce(&CostModel) -> u64,
     ) {
         if let Some(cost_ns) = self.setup.cost_model.as_ref().map(compute_cost_ns).filter(|it| *it > 0) {
-            let cost_ns = self.scale_cost_ns(index, cost_ns);
             self.update_processor(index, |processor| processor.add_overhead(thread, cost_ns));
         }
     }
@@ -179,12 +178,7 @@ impl World {
         }
     }
 
-    fn scale_cost_ns(&self, index: ProcessIndex, cost_ns: u64) -> u64 {
-        self.setup.cost_percents.get(&(index as NodeIndex)).map_or(cost_ns, |percent| cost_ns * percent / 100)
-    }
-
     fn push_job(&mut self, index: ProcessIndex, thread: Thread, queue: Queue, job: Job) {
-        let job = Job { cost_ns: self.scale_cost_ns(index, job.cost_ns), ..job };
         self.update_processor(index, |processor| processor.push_job(thread, queue, job));
     }
 

@@ -8,6 +8,8 @@ use crate::world::World;
 use crate::{SECOND, Setup};
 
 const MAX_PAYMENT_TRANSFERS: u64 = 5;
+/// Divides the number of events.
+const PAYMENTS_PER_EVENT: u64 = 2;
 
 /// A heavy load, which all submitters but the first divide equally. The first keeps sending single transfers at
 /// `Setup::payment_interval_us`.
@@ -16,8 +18,6 @@ pub struct Traffic {
     pub transfers_per_second: u64,
     /// With 1, every transfer has its own signature. Otherwise a payment is 1 to 5 linked transfers.
     pub max_envelope_operations: usize,
-    /// A submitter starts this many at once, which divides the number of events.
-    pub payments_per_event: u64,
 }
 
 impl Traffic {
@@ -42,8 +42,7 @@ pub(super) fn create_config(setup: &Setup, submitter: usize) -> SubmitterConfig 
 pub(super) fn draw_interval_us(world: &mut World, submitter: usize) -> u64 {
     let max_interval_us = match Traffic::find(&world.setup, submitter) {
         Some(traffic) => {
-            let doubled_mean_transfers =
-                traffic.payments_per_event * (1 + traffic.get_max_payment_transfers());
+            let doubled_mean_transfers = PAYMENTS_PER_EVENT * (1 + traffic.get_max_payment_transfers());
             let submitter_count = world.setup.submitter_count as u64 - 1;
             doubled_mean_transfers * submitter_count * SECOND / traffic.transfers_per_second
         }
@@ -56,7 +55,7 @@ pub(super) fn draw_interval_us(world: &mut World, submitter: usize) -> u64 {
 pub(super) fn draw_transfers(world: &mut World, submitter: usize) -> Vec<Operation> {
     let Some(traffic) = Traffic::find(&world.setup, submitter) else { return vec![draw_transfer(world)] };
     let mut transfers = Vec::new();
-    for _ in 0..traffic.payments_per_event {
+    for _ in 0..PAYMENTS_PER_EVENT {
         for remaining_count in (0..world.rng.random_range(1..=traffic.get_max_payment_transfers())).rev() {
             transfers.push(Operation { linked: remaining_count > 0, ..draw_transfer(world) });
         }

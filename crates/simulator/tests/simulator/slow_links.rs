@@ -37,11 +37,7 @@ fn check_burst_at_version(
     drain_us: u64,
 ) {
     let mut setup = Setup {
-        traffic: Some(Traffic {
-            transfers_per_second: 60_000,
-            max_envelope_operations: 2048,
-            payments_per_event: 2,
-        }),
+        traffic: Some(Traffic { transfers_per_second: 60_000, max_envelope_operations: 2048 }),
         submitter_count: 3,
         snapshot_interval_entries: u64::MAX,
         protocol_version,
@@ -81,8 +77,7 @@ fn create_relaying_setup(seed: u64, stakes: &[u64]) -> Setup {
     };
     setup.tuning.dissemination.method = DisseminationMethod::Stripes;
     // It only selects the storage's production file sizes.
-    setup.traffic =
-        Some(Traffic { transfers_per_second: 1, max_envelope_operations: 1, payments_per_event: 2 });
+    setup.traffic = Some(Traffic { transfers_per_second: 1, max_envelope_operations: 1 });
     setup
 }
 
@@ -268,11 +263,7 @@ fn false_statements_of_slow_syncs_prolong_no_view_once_the_honest_disks_are_fast
 #[test]
 fn submitters_keep_getting_receipts_while_their_backlog_outlasts_the_id_window() {
     let mut setup = Setup {
-        traffic: Some(Traffic {
-            transfers_per_second: 8_000,
-            max_envelope_operations: 2048,
-            payments_per_event: 2,
-        }),
+        traffic: Some(Traffic { transfers_per_second: 8_000, max_envelope_operations: 2048 }),
         submitter_count: 3,
         id_window_after_ms: 8_000,
         max_sync_delay_us: 250 * MILLISECOND,
