@@ -103,7 +103,8 @@ pub enum Message {
         blocks: Vec<Arc<Block>>,
         proof: Box<FinalityProof>,
     },
-    /// The sender's log, which ends at `final_height`, does not hold `from_height`.
+    /// The sender's log, which ends at `final_height`, does not hold `from_height`. A busy sender states 0, which
+    /// claims no pruning.
     BlocksUnavailable {
         from_height: u64,
         final_height: u64,

@@ -37,15 +37,18 @@ impl SiteVerifiers {
         sent_us: u64,
         nearest: Option<NodeIndex>,
     ) {
-        let nearest = nearest.filter(|sequencer| context.committee.is_sequencer(*sequencer));
-        let previous = match nearest {
-            Some(sequencer) => self.0.insert(from, sequencer),
-            None => self.0.remove(&from),
+        self.set_site(context, from, nearest.filter(|sequencer| context.committee.is_sequencer(*sequencer)));
+        context.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
+    }
+
+    pub fn set_site(&mut self, context: &mut Context, verifier: NodeIndex, site: Option<NodeIndex>) {
+        let previous = match site {
+            Some(sequencer) => self.0.insert(verifier, sequencer),
+            None => self.0.remove(&verifier),
         };
-        if previous != nearest {
+        if previous != site {
             context.outbox.actions.push(Action::SetSites(self.0.clone()));
         }
-        context.outbox.send(Recipients::Node(from), Message::Pong { sent_us });
     }
 
     pub fn send_lock(&self, context: &mut Context, lock: &Certificate) {

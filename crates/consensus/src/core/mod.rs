@@ -21,6 +21,7 @@ mod history_gate;
 mod overdue;
 mod protocol;
 mod replay;
+mod replay_server;
 mod restart;
 mod sampler;
 mod served_blocks;
@@ -53,6 +54,7 @@ use history_gate::HistoryGate;
 use overdue::OverdueState;
 use protocol::ProtocolState;
 use replay::{Replay, StateSyncNeeded};
+use replay_server::ReplayServer;
 use restart::Handshake;
 use served_blocks::ServedBlocks;
 use slow_syncs::SlowSyncs;
@@ -73,6 +75,7 @@ pub struct Core {
     fetcher: Fetcher,
     served_blocks: ServedBlocks,
     replay: Replay,
+    replay_server: ReplayServer,
 
     verifier: VerifierState,
     monitor: LeaderMonitor,
@@ -111,6 +114,7 @@ impl Core {
             fetcher: Fetcher::default(),
             served_blocks: ServedBlocks::default(),
             replay: Replay::new(context.node),
+            replay_server: ReplayServer::default(),
             verifier: VerifierState::new(SafetyWriter::new(None), Vec::new()),
             monitor: LeaderMonitor::new(&context.config, context.committee.get_sequencers().len()),
             sequencer: SequencerState::new(&context.config),
@@ -189,6 +193,7 @@ impl Core {
                 self.context.peers.record_disconnection(peer);
                 self.context.transfers.forget_all_peers();
                 self.replay.cancel_request(peer);
+                self.site_verifiers.set_site(&mut self.context, peer, None);
             }
             Input::Message { .. } | Input::PeerConnected(_) | Input::PeerDisconnected(_) | Input::Tick => {}
             Input::Persisted { sequence } => {
@@ -270,7 +275,8 @@ impl Core {
                 blocks.into_iter().for_each(|block| self.fetcher.handle_block(protocol, Some(from), block))
             }
             Message::FinalBlocksRequest { from_height, max_blocks } => {
-                replay::handle_final_blocks_request(context, protocol, from, from_height, max_blocks);
+                let local_us = self.monitor.latency.get_last_local_us();
+                self.replay_server.handle_request(context, protocol, from, (from_height, max_blocks), local_us);
             }
             Message::FinalBlocks { blocks, proof } => self.handle_final_blocks(from, blocks, &proof),
             Message::BlocksUnavailable { from_height, final_height } => {

@@ -115,6 +115,17 @@ impl ProtocolState {
         self.get_certified_height() > self.tree.get_final_height() + RETAINED_DEPTH
     }
 
+    /// Whether this node is too far behind to vote or to relay blocks promptly.
+    pub fn is_replaying(&self) -> bool {
+        self.state_sync.is_some() || self.has_long_backlog()
+    }
+
+    /// A new view is of no use to a verifier that still replays blocks, and may begin anyway before it has finished. An
+    /// amnesiac needs two.
+    pub fn needs_view_after_fence(&self) -> bool {
+        self.rules.is_fenced() && (!self.is_replaying() || self.rules.get_record().is_amnesiac)
+    }
+
     pub fn is_ready(&self, context: &Context) -> bool {
         self.state_sync.is_none()
             && self.tree.get_fork_height().is_none()

@@ -10,10 +10,10 @@ use attestlog_types::{Block, FinalityProof, Header, NodeIndex, Role};
 use super::ended_epochs::{anchor_replay, select_verifiable_range};
 use super::{Context, Core, ProtocolState, Urgency};
 use crate::block_tree::{REPLAY_WINDOW_BLOCKS, RETAINED_DEPTH, Verdict, get_block_id, get_parent_id};
-use crate::{Action, MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients};
+use crate::{MAX_FINAL_BLOCKS, MAX_FINAL_BLOCKS_BYTES, Message, Recipients};
 
 /// A gap longer than this is not explained by blocks in transit.
-const MAX_TRANSIT_BLOCKS: u64 = 16;
+pub(super) const MAX_TRANSIT_BLOCKS: u64 = 16;
 /// Short, because neither the size of the blocks nor the rate of the link is known before the first reply.
 const INITIAL_RANGE_LENGTH: u64 = 4;
 const INITIAL_RANGE_BYTES: usize = 256 << 10;
@@ -430,22 +430,6 @@ fn is_pruning_proven(context: &Context, pruned_peers: &BTreeSet<NodeIndex>) -> b
     context.committee.is_blocking(stake)
         || (!pruned_peers.is_empty()
             && context.committee.is_quorum(stake + context.committee.get_stake(context.node)))
-}
-
-pub(super) fn handle_final_blocks_request(
-    context: &mut Context,
-    protocol: &ProtocolState,
-    to: NodeIndex,
-    from_height: u64,
-    max_blocks: u32,
-) {
-    let final_height = protocol.tree.get_final_height();
-    if (1..=final_height).contains(&from_height) {
-        let max_blocks = max_blocks.clamp(1, MAX_FINAL_BLOCKS);
-        context.outbox.actions.push(Action::ServeBlocks { to, from_height, max_blocks });
-    } else {
-        context.outbox.send(Recipients::Node(to), Message::BlocksUnavailable { from_height, final_height });
-    }
 }
 
 impl Core {

@@ -493,14 +493,15 @@ impl Core {
         // The complaints of a skip certificate can precede a starvation, and so can a decline.
         let is_skipped = protocol.is_view_passed_over(context, view)
             && (self.monitor.has_certain_objection() || !self.overdue.has_starved_stream(context, sequencer));
-        let is_view_hopeless = protocol.rules.is_fenced()
+        let is_view_hopeless = protocol.needs_view_after_fence()
             || protocol.rules.has_timed_out()
             || self.verifier.has_blocking_timeouts
             || protocol.has_sequencer_ended(context, view)
             || is_skipped
             || view < self.verifier.first_usable_view
             || self.equivocation.has_equivocated(sequencer, view)
-            || (!context.is_sequencer_live(sequencer) && context.has_live_sequencer());
+            // After a partition, the connection to the leader is often not the first to open.
+            || (!context.is_sequencer_live(sequencer) && context.has_live_sequencer() && !protocol.is_replaying());
         if is_view_hopeless {
             // Views must not spin at the speed of the disk while every sequencer declines.
             let delay_us = if protocol.count_failed_cycles(context) >= 3 {

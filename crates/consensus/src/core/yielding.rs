@@ -152,10 +152,6 @@ impl Core {
                 .failure_times_us
                 .insert(protocol.get_view_sequencer(context), context.clock.get_now_us());
         }
-        let pause_limit_us = yielding.probe_due_us.map(|due_us| due_us + context.config.silence_timeout_us);
-        if pause_limit_us.is_some_and(|limit_us| context.clock.get_now_us() > limit_us) {
-            self.overdue.postpone_search(context);
-        }
         yielding.send_probes(context, protocol);
         if let Some(stall_us) = yielding.probe.take_stall_us(context.clock.get_now_us()) {
             #[cfg(feature = "fault-injection")]

@@ -279,3 +279,23 @@ fn needed_verifier_replays_soon_after_a_cut_between_the_verifiers_has_lost_annou
     cluster.run_for(5 * SECOND);
     assert!(cluster.get_height() > height, "the lost replies hold the replay");
 }
+
+#[test]
+fn busy_verifiers_refuse_most_ranges_and_the_replay_still_ends() {
+    for (execution_us_per_entry, is_busy) in [(0, false), (25 * MS, true)] {
+        let mut cluster = start_with_lagging_verifier(create_rotating_config(), 300);
+        (cluster.execution_us_per_entry, cluster.load_interval_us) = (execution_us_per_entry, Some(50 * MS));
+        cluster.run_for(SECOND);
+        let refusal_count = Rc::new(RefCell::new(0));
+        let recorded_count = refusal_count.clone();
+        cluster.filter = Box::new(move |_, _, message| {
+            let is_refusal = matches!(message, Message::BlocksUnavailable { final_height: 0, .. });
+            *recorded_count.borrow_mut() += u32::from(is_refusal);
+            true
+        });
+        cluster.start_node(0);
+        cluster.wait_until(60 * SECOND, |cluster| cluster.get_status(0).voting);
+        assert_eq!(*refusal_count.borrow() > 0, is_busy, "{} refusals", refusal_count.borrow());
+        assert_eq!(cluster.nodes[0].state_syncs, []);
+    }
+}

@@ -25,7 +25,8 @@ const MAX_RETAINED_BYTES: usize = 64 << 20;
 struct RetainedPayload {
     id: PayloadId,
     payload: Bytes,
-    is_relayed_by_site: bool,
+    /// The nodes whose repairs show that the relays of a site have failed. The others may be starting or catching up.
+    site_nodes: Vec<NodeIndex>,
     /// Encoded on the first request, and shared by the later ones.
     repair_message: Option<Bytes>,
     /// Each node is served once, so repairs never cost more than direct broadcast.
@@ -105,14 +106,15 @@ impl Origin {
                     && policy.admit_payload(shard_bytes, now)
             })
         });
-        let is_relayed_by_site = site_sets.is_some();
+        let site_relays = site_sets.iter().flatten().flat_map(|set| &set.candidates);
+        let site_nodes = site_relays.flat_map(|relay| [*relay, sites[relay]]).collect();
         let (sets, direct_recipients) =
             site_sets.map_or_else(|| self.group_candidates(candidates), |sets| (sets, Vec::new()));
         let (data_count, recovery_count) = count_shards(&sets)?;
         let shards = encode_shards(payload, data_count, recovery_count).ok()?;
         let manifest = Manifest {
             origin: self.node,
-            id: self.retain_payload(payload, is_relayed_by_site),
+            id: self.retain_payload(payload, site_nodes),
             payload_bytes: payload.len(),
             data_shard_count: data_count as u8,
             shard_hashes: shards.iter().map(|shard| hash_shard(shard)).collect(),
@@ -145,7 +147,7 @@ impl Origin {
         if !retained.served_nodes.insert(to) {
             return None;
         }
-        if let Some(policy) = self.site_policy.as_mut().filter(|_| retained.is_relayed_by_site) {
+        if let Some(policy) = self.site_policy.as_mut().filter(|_| retained.site_nodes.contains(&to)) {
             policy.record_repair(now);
         }
         let message =
@@ -170,7 +172,7 @@ impl Origin {
     }
 
     /// Assigns the next id to `payload`, and retains it for repairs.
-    fn retain_payload(&mut self, payload: &Bytes, is_relayed_by_site: bool) -> PayloadId {
+    fn retain_payload(&mut self, payload: &Bytes, site_nodes: Vec<NodeIndex>) -> PayloadId {
         let id = self.next_id;
         self.next_id.sequence += 1;
         self.retained_bytes += payload.len();
@@ -182,7 +184,7 @@ impl Origin {
         self.retained.push_back(RetainedPayload {
             id,
             payload: payload.clone(),
-            is_relayed_by_site,
+            site_nodes,
             repair_message: None,
             served_nodes: BTreeSet::new(),
         });

@@ -133,3 +133,51 @@ fn origin_with_an_old_last_block_does_not_refuse_a_new_id_as_early() {
     let index = simulation.submit_operations(vec![Operation::new_transfer(id, 1, 2, 1)]);
     simulation.run_until(SECOND, "a receipt", |it| it.has_receipt(index)).unwrap();
 }
+
+/// Returns a cluster in a long term, in which replaying 10 s of the log takes several seconds.
+fn start_cluster_with_slow_replay(seed: u64) -> Simulation {
+    let mut simulation = Simulation::new(Setup {
+        submitter_count: 8,
+        payment_interval_us: 40 * MILLISECOND,
+        max_execution_delay_us: 4 * MILLISECOND,
+        ..Setup::new(seed, &[1; 7], 4)
+    });
+    simulation.run_for(14 * SECOND).unwrap();
+    simulation
+}
+
+fn get_view(simulation: &Simulation) -> u64 {
+    simulation.get_status(0).unwrap().view
+}
+
+#[test]
+fn standby_that_returns_from_a_partition_ends_no_term() {
+    for seed in 0..2 {
+        let mut simulation = start_cluster_with_slow_replay(seed);
+        let view = get_view(&simulation);
+        let standby = simulation.get_genesis().get_first_committee().get_view_sequencer(view + 1);
+        // Its clients still reach it, so it holds envelopes that become final through the other sequencers.
+        simulation.isolate_nodes(&[standby]);
+        simulation.run_for(10 * SECOND).unwrap();
+        simulation.heal_partitions();
+        let height = simulation.get_published_height();
+        simulation.run_for(8 * SECOND).unwrap();
+        assert!(simulation.get_status(standby).unwrap().final_height > height, "seed {seed}");
+        assert_eq!(get_view(&simulation), view, "seed {seed}");
+    }
+}
+
+#[test]
+fn verifiers_that_catch_up_together_cost_one_handover() {
+    for seed in 0..2 {
+        let mut simulation = start_cluster_with_slow_replay(seed);
+        let view = get_view(&simulation);
+        for (verifier, delay_ms) in [(5, 10_000), (6, 10_600)] {
+            simulation.crash_node(verifier, CrashMode::KeepUnsynced);
+            simulation.start_node(verifier, delay_ms * MILLISECOND);
+        }
+        simulation.run_for(18 * SECOND).unwrap();
+        assert!([5, 6].iter().all(|it| simulation.get_status(*it).unwrap().voting), "seed {seed}");
+        assert_eq!(get_view(&simulation), view + 1, "seed {seed}");
+    }
+}

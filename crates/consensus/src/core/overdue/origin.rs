@@ -23,7 +23,12 @@ impl OverdueState {
     ) {
         let (now_us, interval_us) = (context.clock.get_now_us(), context.config.min_overdue_timeout_us / 2);
         let can_search = protocol.is_ready(context) && !protocol.executor.is_searching();
-        if !can_search || !context.clock.poll_periodic(&mut self.search_us, interval_us) {
+        self.outage.detect_outage(context, protocol);
+        if !can_search
+            || !context.clock.poll_periodic(&mut self.search_us, interval_us)
+            || self.outage.is_reconnecting(context)
+            || self.is_catching_up(context, protocol)
+        {
             return;
         }
         protocol.executor.push_search(protocol.rules.get_view());
@@ -40,10 +45,9 @@ impl OverdueState {
         })));
     }
 
-    /// After a pause of this node, envelopes that have long been final look overdue. A report would end the leader's term, and
-    /// give this node its turn before it has caught up.
-    pub fn postpone_search(&mut self, context: &Context) {
-        self.search_us = context.clock.get_now_us() + context.config.progress_timeout_us;
+    /// Whether this sequencer trails the log because of its own outage, and not because a leader has withheld blocks.
+    pub fn is_catching_up(&self, context: &Context, protocol: &ProtocolState) -> bool {
+        self.outage.is_catching_up(context, protocol)
     }
 
     pub fn acknowledge_report(&mut self, context: &Context, verifier: NodeIndex) {
