@@ -9,6 +9,7 @@
 mod credits;
 mod envelope;
 mod events;
+mod lag;
 mod limits;
 mod message;
 mod own_stream;

@@ -276,7 +276,13 @@ impl Core {
             }
             Message::FinalBlocksRequest { from_height, max_blocks } => {
                 let local_us = self.monitor.latency.get_last_local_us();
-                self.replay_server.handle_request(context, protocol, from, (from_height, max_blocks), local_us);
+                self.replay_server.handle_request(
+                    context,
+                    protocol,
+                    from,
+                    (from_height, max_blocks),
+                    local_us,
+                );
             }
             Message::FinalBlocks { blocks, proof } => self.handle_final_blocks(from, blocks, &proof),
             Message::BlocksUnavailable { from_height, final_height } => {

@@ -7,7 +7,8 @@ use attestlog_types::budget::ResendBackoff;
 use attestlog_types::{Hash, NodeIndex};
 
 use super::envelope::HashedEnvelope;
-use super::limits::{IntakeLimits, MAX_LAG_US, MAX_OWN_DELAY_US, REPAIR_INTERVAL_US};
+use super::lag::StreamLag;
+use super::limits::{IntakeLimits, MAX_OWN_DELAY_US, REPAIR_INTERVAL_US};
 use super::message::{Batch, StreamMessage, StreamPosition};
 use super::window::{Sample, Window};
 
@@ -51,8 +52,7 @@ pub(super) struct OwnStream {
     pub is_leading: bool,
     /// The sum of this sequencer's terms so far.
     led_us: u64,
-    /// How far it has fallen behind the promised rate while its window held envelopes back.
-    pub deficit_us: u64,
+    pub lag: StreamLag,
     recipients: BTreeMap<NodeIndex, Recipient>,
 }
 
@@ -70,7 +70,7 @@ impl OwnStream {
             leading_size: 0,
             is_leading: false,
             led_us: 0,
-            deficit_us: 0,
+            lag: StreamLag::default(),
             recipients: BTreeMap::new(),
         }
     }
@@ -97,11 +97,7 @@ impl OwnStream {
             false => 0,
         };
         self.led_us += u64::from(self.is_leading) * elapsed_us;
-        self.deficit_us = if has_queue && self.get_room() == 0 {
-            (self.deficit_us + elapsed_us).min(2 * MAX_LAG_US)
-        } else {
-            self.deficit_us.saturating_sub(elapsed_us)
-        };
+        self.lag.advance_time(elapsed_us, has_queue && self.get_room() == 0, self.is_leading);
     }
 
     pub fn get_position(&self) -> StreamPosition {
@@ -146,6 +142,7 @@ impl OwnStream {
         is_included: impl Fn(&Hash) -> bool,
         now_us: u64,
     ) {
+        let previous_weight = self.weight;
         while let Some(batch) = self.batches.front_mut() {
             let remaining = &batch.envelopes[batch.first_open_index..];
             batch.first_open_index += remaining.iter().take_while(|hashed| !is_open(hashed)).count();
@@ -160,12 +157,13 @@ impl OwnStream {
                 let sample = Sample { weight, stream_weight, final_weight, latency_us, own_term_us };
                 self.window.record_sample(sample);
             }
-            let repaid_us = batch.weight as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();
-            self.deficit_us = self.deficit_us.saturating_sub(repaid_us);
             self.weight -= batch.weight;
             self.first_open_number += 1;
             self.batches.pop_front();
         }
+        let repaid_us =
+            (previous_weight - self.weight) as u64 * 1_000_000 / self.limits.get_promised_weight_per_second();
+        self.lag.record_service(repaid_us, self.batches.front().map_or(0, |batch| now_us - batch.append_us));
         let held_batch = self.batches.front().filter(|batch| self.led_us - batch.led_us < MAX_OWN_DELAY_US);
         self.held_us = held_batch.map_or(0, |batch| now_us - batch.append_us);
     }

@@ -72,12 +72,11 @@ impl Intake {
             self.own_stream.iter_envelopes().take_while(is_overdue).find(|it| self.is_waiting(&it.0.hash));
         let omitted =
             omitted.filter(|_| has_new_block && !self.has_share_of_full_tip(search.sequencer_count));
-        // A short wait proves little while a small window holds the rest back.
-        let lag_us = wait_us.max(self.own_stream.deficit_us);
+        let lag_us = self.own_stream.lag.get_lag_us(search.now_us.saturating_sub(self.now_us));
         // Under load a handover itself causes a lag, and a report of that would cause the next handover.
         let is_view_new = search.now_us < search.view_start_us + NEW_VIEW_GRACE_US;
         let max_lag_us = MAX_LAG_US + search.block_interval_us + u64::from(is_view_new) * NEW_VIEW_GRACE_US;
-        if omitted.is_none() && lag_us < search.starvation_us.min(max_lag_us) {
+        if omitted.is_none() && lag_us < max_lag_us && wait_us.max(lag_us) < search.starvation_us {
             return None;
         }
         let envelope = omitted.map_or(oldest, |(hashed, _)| hashed).envelope.clone();

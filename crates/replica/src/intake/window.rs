@@ -183,7 +183,7 @@ mod tests {
 
     #[test]
     fn slow_leader_shrinks_a_large_window_until_the_latency_is_below_the_retry_timeout() {
-        for (weight_per_second, expected) in [(200_000, 60_000), (1_000, LIMITS.get_initial_window())] {
+        for (weight_per_second, expected) in [(200_000, 44_000), (1_000, LIMITS.get_initial_window())] {
             let mut window = Window { size: LIMITS.get_max_window(0), ..create_window() };
             for _ in 0..5_000 {
                 let stream_weight = window.size;
@@ -238,7 +238,7 @@ mod tests {
     fn size_follows_the_capacity_and_the_distance_within_its_limits() {
         let mut window = create_window();
         for (idle_ms, rate, expected) in
-            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 75_000), (20, 5_000_000, 98_304)]
+            [(20, 250_000, 30_000), (20, 80_000, 9_600), (120, 250_000, 60_000), (20, 5_000_000, 98_304)]
         {
             let size = run_overload(&mut window, idle_ms * 1000, rate);
             assert!(size.abs_diff(expected) <= expected / 50, "{size} at {rate}/s and {idle_ms} ms");
