@@ -30,6 +30,8 @@ pub(crate) struct Pipeline {
     pub unlocked_blocks: u64,
     pub unfinalized_blocks: u64,
     pub pending_operations: usize,
+    /// The weight of the last block that this term has proposed.
+    pub last_weight: usize,
     /// See `OperationLimit::is_congested`.
     pub is_congested: bool,
     /// See `RoundEstimator::get_network_round_us`.
@@ -56,6 +58,16 @@ fn has_capacity(config: &CoreConfig, pipeline: Pipeline, spacing_us: u64) -> boo
         && pipeline.unfinalized_blocks < window.min(MAX_UNFINALIZED_BLOCKS)
 }
 
+/// Under heavy load the verifiers are short of cores, and a third of their work is for each block. Fewer blocks then save
+/// as much time as they add to the wait for a cut. A backlog needs every block that the pipeline allows.
+fn compute_spacing_us(config: &CoreConfig, pipeline: Pipeline) -> u64 {
+    let is_heavy = pipeline.last_weight >= config.backlog_operations / 2
+        && pipeline.pending_operations < 4 * config.backlog_operations;
+    let spacing_us =
+        if is_heavy { pipeline.round_us * 2 / 7 } else { pipeline.round_us / MAX_BLOCKS_PER_ROUND };
+    config.min_block_spacing_us.max(spacing_us)
+}
+
 /// Returns the monotonic time at which to cut the next block, or `None` while the pipeline is full.
 pub(crate) fn get_cut_time_us(
     config: &CoreConfig,
@@ -63,7 +75,7 @@ pub(crate) fn get_cut_time_us(
     now: Time,
     pipeline: Pipeline,
 ) -> Option<u64> {
-    let spacing_us = config.min_block_spacing_us.max(pipeline.round_us / MAX_BLOCKS_PER_ROUND);
+    let spacing_us = compute_spacing_us(config, pipeline);
     if !has_capacity(config, pipeline, spacing_us) {
         return None;
     }
@@ -229,6 +241,7 @@ mod tests {
         unlocked_blocks: 0,
         unfinalized_blocks: 0,
         pending_operations: 0,
+        last_weight: 0,
         is_congested: false,
         round_us: 0,
         parent_cut_us: 500,
@@ -270,6 +283,16 @@ mod tests {
         assert_eq!(get_default_cut_time_us(None, full), Some(6_500));
         assert_eq!(get_default_cut_time_us(None, Pipeline { unlocked_blocks: 9, ..full }), None);
         assert_eq!(get_default_cut_time_us(None, Pipeline { unfinalized_blocks: 16, ..full }), None);
+    }
+
+    #[test]
+    fn heavy_blocks_are_cut_less_often_unless_a_full_one_is_pending() {
+        for (last_weight, pending_operations, expected_us) in
+            [(4_095, 1, 7_500), (4_096, 1, 12_500), (4_096, 32_768, 7_500)]
+        {
+            let pipeline = Pipeline { last_weight, pending_operations, round_us: 42_000, ..IDLE };
+            assert_eq!(get_default_cut_time_us(None, pipeline), Some(expected_us), "{pipeline:?}");
+        }
     }
 
     #[test]
