@@ -33,7 +33,7 @@ class Account:
 class LedgerModel:
     """Predicts each result before it is sent. Only positions and the ids of keyed requests come from the cluster."""
 
-    def __init__(self, cluster, issuer, seed, account_count=4):
+    def __init__(self, cluster, issuer, seed, account_count):
         self.cluster, self.random = cluster, random.Random(seed)
         self.accounts = {open_wallet(cluster, issuer): Account() for _ in range(account_count)}
         self.holds, self.sent_requests = [], []
@@ -160,6 +160,6 @@ def check_accounts(cluster, model, servers):
     }
 
 
-def create_model(cluster, seed):
+def create_model(cluster, seed, account_count=4):
     cluster.run_command("open-account", ISSUER, "--currency=XTS", "--issuer")
-    return LedgerModel(cluster, ISSUER, seed)
+    return LedgerModel(cluster, ISSUER, seed, account_count)

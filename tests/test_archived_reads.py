@@ -17,7 +17,7 @@ from harness.workload import generate_id
 OBSERVER, WRITER = "observer-0", "verifier-0"
 OPTIONS = ["--sequencers=1", "--verifiers=4", "--observers=1", "--accounts=100"]
 OPTIONS += ["--id-window-after=3s", "--id-window-before=1s"]
-TUNING = "[tuning]\nsnapshot_interval_entries = 100\nhistory_run_entries = 50\n"
+TUNING = "[tuning]\nsnapshot_interval_entries = 100\nhistory_run_entries = 100\n"
 
 
 def wait_for_pruning(cluster, names, height):
@@ -41,14 +41,15 @@ def cluster(tmp_path_factory):
             settings = format_retention("1s", [cluster.bucket], is_writer=name == WRITER) + TUNING
             cluster.get_node_path(name, "node.toml").write_text(settings)
         cluster.run_command("cluster", "up")
-        cluster.model, cluster.unsent_id = create_model(cluster, seed=2), generate_id()
-        for _ in range(50):
+        cluster.model, cluster.unsent_id = create_model(cluster, seed=2, account_count=2), generate_id()
+        for _ in range(30):
             cluster.model.run_step()
         cluster.first_result = cluster.model.sent_requests[0][2]
         cluster.first_block = cluster.read_block(cluster.first_result["height"])
         cluster.first_entries = cluster.fetch_json("/v1/log?from=0&limit=40")["entries"]
-        height = cluster.wait_for_head()["height"]
-        cluster.start_command("bench", "--rate=50", "--duration=900s", "--threads=1")
+        [*_, last_result] = cluster.submit_transfers(*(make_transfer(3, 4, 1) for _ in range(100)))
+        height = last_result["height"]
+        cluster.start_command("bench", "--rate=20", "--duration=900s", "--threads=1")
         wait_for_pruning(cluster, cluster.node_names, height)
         yield cluster
 

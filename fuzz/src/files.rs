@@ -67,7 +67,7 @@ fn write_disk() -> Result<MemoryFileSystem> {
 
 fn open_disk(disk: &MemoryFileSystem) -> Result<Store> {
     let config =
-        StorageConfig { journal_file_bytes: 12 << 10, frame_bytes: 64, ..StorageConfig::new_small(1) };
+        StorageConfig { journal_file_bytes: 12 << 10, span_bytes: 64, ..StorageConfig::new_small(1) };
     open_store(Arc::new(disk.clone()), Path::new(DATA_DIRECTORY), CLUSTER.genesis.clone(), config)
 }
 

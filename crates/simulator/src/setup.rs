@@ -135,7 +135,7 @@ impl Setup {
         let mut config = StorageConfig::new_small(seed);
         if self.traffic.is_some() {
             // Compressing and merging small files would dominate the wall time.
-            (config.frame_bytes, config.segment_bytes, config.journal_file_bytes) =
+            (config.span_bytes, config.segment_bytes, config.journal_file_bytes) =
                 (64 << 10, 4 << 20, 1 << 20);
             config.scrub_interval = StorageConfig::default().scrub_interval;
         }

@@ -14,7 +14,7 @@ use crate::log::{Log, LogState, list_stable_segments};
 use crate::manifest::Manifest;
 use crate::reader::LogReader;
 
-/// Enough for the frames that 32 threads read at once.
+/// Enough for the spans that 32 threads read at once.
 const CACHE_BYTES: usize = 384 << 20;
 const MAX_SCAN_ATTEMPTS: usize = 10;
 

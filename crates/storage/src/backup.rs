@@ -35,7 +35,7 @@ use crate::store::{
     INCOMPLETE_MANIFEST_NAME, find_last_certified_header, is_incomplete_copy, read_or_rebuild_manifest,
 };
 
-/// A copy reads one frame at a time.
+/// A copy reads one span at a time.
 const CACHE_BYTES: usize = 64 << 20;
 
 /// Opens the log in `path` in order to copy it. Its node may be running.

@@ -15,8 +15,8 @@ pub struct StorageConfig {
     pub seed: [u64; 2],
     /// The pre-zeroed length of a journal file. A file grows beyond it while no spare one is ready.
     pub journal_file_bytes: u64,
-    /// The uncompressed size at which a frame of blocks is closed. A random read decompresses one frame.
-    pub frame_bytes: usize,
+    /// The size of the blocks at which a span is closed. A read of a whole block decodes its span.
+    pub span_bytes: usize,
     /// The approximate largest size of a segment. Sealing closes one at 5/8 of this or more, depending on `seed`.
     pub segment_bytes: u64,
     /// The mean span of block timestamps after which a smaller segment is closed, which frees the journal.
@@ -62,7 +62,7 @@ impl Default for StorageConfig {
         Self {
             seed: rand::random(),
             journal_file_bytes: 16 << 20,
-            frame_bytes: 256 << 10,
+            span_bytes: 256 << 10,
             segment_bytes: 64 << 20,
             seal_interval: Duration::from_secs(10),
             object_limits: ObjectLimits::default(),
@@ -95,7 +95,7 @@ impl StorageConfig {
         Self {
             seed: [seed, !seed],
             journal_file_bytes: 32 << 10,
-            frame_bytes: 2 << 10,
+            span_bytes: 2 << 10,
             segment_bytes: 16 << 10,
             seal_interval: Duration::from_secs(1),
             cache_bytes: 2 << 20,

@@ -59,7 +59,7 @@ fn limit_ranges(mut ranges: Vec<RangeInclusive<u64>>) -> Vec<RangeInclusive<u64>
 }
 
 impl LogReader {
-    /// Omits what only clients get. On a node that discards blocks, it reads the headers of one frame.
+    /// Omits what only clients get. On a node that discards blocks, it reads the headers of one span.
     pub fn read_holdings(&self) -> Holdings {
         // One state gives every list. Otherwise a concurrent repair leaves a gap that is not awaited.
         let state = self.log.state.read();

@@ -32,7 +32,7 @@ mod version;
 pub mod codec {
     pub use crate::segment::entry_frame::{EncodedFrame, EntryFrame, EntryFrameEncoder, MAX_FRAME_ENTRIES};
     pub use crate::segment::envelopes::{BlockAssembler, Envelopes};
-    pub use crate::segment::frame::FrameHeaders;
+    pub use crate::segment::headers::SpanHeaders;
     pub use crate::segment::id_index::{IdIndex, IdIndexBuilder, IndexKey, MAX_ENTRY_COUNT};
     pub use crate::segment::object_limits::ObjectLimits;
     pub use crate::segment::writer::is_certificate_due;

@@ -23,18 +23,18 @@ use crate::holdings::HistoryPolicy;
 use crate::manifest::{CertifiedHeader, Condition, Manifest};
 use crate::retention::ArchivedHeights;
 use crate::seal_queue::SealQueue;
-use crate::segment::{FrameHeaders, SegmentFile};
+use crate::segment::{SegmentFile, SpanHeaders};
 
 /// The caches of decoded blocks hold one span for this share of `cache_bytes`: 32 on a node. Only scans read whole spans,
 /// and each needs one. So only large blocks should reach the limits in bytes, and a scan must not leave them full.
-const CACHE_BYTES_PER_FRAME: usize = 4 << 20;
-const MIN_CACHED_FRAME_COUNT: usize = 4;
+const CACHE_BYTES_PER_SPAN: usize = 4 << 20;
+const MIN_CACHED_SPAN_COUNT: usize = 4;
 /// A decoded entry takes one operation and up to two tree nodes.
 const DECODED_ENTRY_BYTES: usize =
     size_of::<attestlog_types::Operation>() + 2 * size_of::<attestlog_types::Hash>();
 
-/// A segment id and a frame index.
-type FrameKey = (u64, usize);
+/// A segment id and a span index.
+type SpanKey = (u64, usize);
 
 /// Heights that a read found damaged, until they are repaired.
 #[derive(Clone)]
@@ -91,8 +91,8 @@ pub(crate) struct Log {
     /// By segment id and height.
     sealed_blocks: Mutex<Cache<(u64, u64), Arc<Block>>>,
     open_segments: Mutex<Cache<u64, Arc<SegmentFile>>>,
-    frame_headers: Mutex<Cache<FrameKey, Arc<FrameHeaders>>>,
-    frame_blocks: Mutex<Cache<FrameKey, Arc<Vec<Bytes>>>>,
+    span_headers: Mutex<Cache<SpanKey, Arc<SpanHeaders>>>,
+    span_blocks: Mutex<Cache<SpanKey, Arc<Vec<Bytes>>>>,
 }
 
 impl LogState {
@@ -235,7 +235,7 @@ impl Log {
         state: LogState,
         cache_bytes: usize,
     ) -> Self {
-        let frame_count = (cache_bytes / CACHE_BYTES_PER_FRAME).max(MIN_CACHED_FRAME_COUNT);
+        let span_count = (cache_bytes / CACHE_BYTES_PER_SPAN).max(MIN_CACHED_SPAN_COUNT);
         let log = Self {
             epochs: RwLock::new(read_epochs(&directory, genesis.clone())),
             epoch_files_lock: Mutex::default(),
@@ -248,10 +248,10 @@ impl Log {
             seal_queue: Mutex::new(SealQueue::new(cache_bytes)),
             maintenance_problems: Mutex::default(),
             recent_blocks: Mutex::new(Cache::new(cache_bytes / 4, usize::MAX)),
-            sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8, 2 * frame_count)),
-            open_segments: Mutex::new(Cache::new(cache_bytes / 4, frame_count)),
-            frame_headers: Mutex::new(Cache::new(cache_bytes / 8, 4 * frame_count)),
-            frame_blocks: Mutex::new(Cache::new(cache_bytes / 4, frame_count)),
+            sealed_blocks: Mutex::new(Cache::new(cache_bytes / 8, 2 * span_count)),
+            open_segments: Mutex::new(Cache::new(cache_bytes / 4, span_count)),
+            span_headers: Mutex::new(Cache::new(cache_bytes / 8, 4 * span_count)),
+            span_blocks: Mutex::new(Cache::new(cache_bytes / 4, span_count)),
         };
         log.load_fork_height();
         log
@@ -329,24 +329,24 @@ impl Log {
         removed.iter().for_each(|segment| self.open_segments.lock().remove(&segment.id));
     }
 
-    /// Returns the index and the headers of the first frame whose range satisfies the monotonic `predicate`.
-    pub fn read_frame_headers(
+    /// Returns the index and the headers of the first span whose range satisfies the monotonic `predicate`.
+    pub fn read_span_headers(
         &self,
         segment: Segment,
         predicate: impl Fn(&HeldRange) -> bool,
-    ) -> Result<(usize, Arc<FrameHeaders>)> {
+    ) -> Result<(usize, Arc<SpanHeaders>)> {
         let file = self.open_segment(segment)?;
-        let index = file.find_frame(predicate);
+        let index = file.find_span(predicate);
         let read = || file.read_headers(index);
         Ok((
             index,
-            get_or_load(&self.frame_headers, (segment.id, index), read, FrameHeaders::estimate_memory_bytes)?,
+            get_or_load(&self.span_headers, (segment.id, index), read, SpanHeaders::estimate_memory_bytes)?,
         ))
     }
 
     pub fn read_segment_header(&self, segment: Segment, height: u64) -> Result<Header> {
-        let (_, frame) = self.read_frame_headers(segment, |range| range.last_height >= height)?;
-        Ok(frame.headers[frame.get_index(height)])
+        let (_, span) = self.read_span_headers(segment, |range| range.last_height >= height)?;
+        Ok(span.headers[span.get_index(height)])
     }
 
     /// Returns the segment that holds `height` and its header there, whatever the journal holds.
@@ -356,14 +356,14 @@ impl Log {
     }
 
     pub fn read_sealed_bytes(&self, segment: Segment, height: u64) -> Result<Bytes> {
-        let (index, headers) = self.read_frame_headers(segment, |range| range.last_height >= height)?;
+        let (index, headers) = self.read_span_headers(segment, |range| range.last_height >= height)?;
         let read = || {
             // The decoder reserves the longest encoding, and the cache would retain that capacity uncounted.
             let blocks = self.open_segment(segment)?.read_bodies(index, &headers)?;
             Ok(blocks.iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect())
         };
         let sum_lengths = |blocks: &Vec<Bytes>| blocks.iter().map(Bytes::len).sum();
-        let blocks = get_or_load(&self.frame_blocks, (segment.id, index), read, sum_lengths)?;
+        let blocks = get_or_load(&self.span_blocks, (segment.id, index), read, sum_lengths)?;
         Ok(blocks[headers.get_index(height)].clone())
     }
 

@@ -157,7 +157,7 @@ impl LogReader {
             return Ok(());
         };
         drop(state);
-        let read_span = || self.log.read_frame_headers(segment, |range| range.last_height >= height);
+        let read_span = || self.log.read_span_headers(segment, |range| range.last_height >= height);
         let Some((_, span)) = self.log.try_segment(segment, read_span)? else { return Ok(()) };
         let is_uncertified =
             |header: &&Header| header.height < end_height && span.find_certificate(header.height).is_none();
@@ -273,7 +273,7 @@ impl LogReader {
         tasks
     }
 
-    /// A read reports every height of a damaged frame, because all of them need repair. For an audit, this
+    /// A read reports every height of a damaged span, because all of them need repair. For an audit, this
     /// narrows such an error to the first changed height, where that can be told. Other errors pass through.
     pub fn narrow_damage(&self, error: StorageError) -> StorageError {
         let StorageError::Damaged { height, last_height, path, reason } = error else { return error };
@@ -357,8 +357,8 @@ impl LogReader {
         }
         drop(state);
         self.read_sealed(height, |segment| {
-            let (_, frame) = self.log.read_frame_headers(segment, |range| range.last_height >= height)?;
-            Ok((frame.headers[frame.get_index(height)], frame.find_certificate(height).cloned()))
+            let (_, span) = self.log.read_span_headers(segment, |range| range.last_height >= height)?;
+            Ok((span.headers[span.get_index(height)], span.find_certificate(height).cloned()))
         })
     }
 
@@ -386,7 +386,7 @@ impl LogReader {
         segment: Segment,
         predicate: impl Fn(&HeldRange) -> bool + Copy,
     ) -> Result<Option<Header>> {
-        let headers = &self.log.read_frame_headers(segment, predicate)?.1.headers;
+        let headers = &self.log.read_span_headers(segment, predicate)?.1.headers;
         Ok(headers
             .get(headers.partition_point(|header| !predicate(&HeldRange::from_header(header))))
             .copied())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use attestlog_storage::HeldRange;
 use attestlog_storage::codec::{
-    EntryFrameEncoder, Envelopes, FrameHeaders, MAX_FRAME_ENTRIES, is_certificate_due,
+    EntryFrameEncoder, Envelopes, MAX_FRAME_ENTRIES, SpanHeaders, is_certificate_due,
 };
 use attestlog_types::{Block, Certificate, EncodedBlock, TransferId};
 use bytes::Bytes;
@@ -88,7 +88,7 @@ impl ObjectEncoder {
             range,
             headers: append_section(
                 sections,
-                &FrameHeaders::encode(&headers, std::slice::from_ref(certificate)),
+                &SpanHeaders::encode(&headers, std::slice::from_ref(certificate)),
             ),
             envelopes: append_section(sections, &envelopes.encode()),
             frames: iter_frame_positions(&range, self.frame_entry_count)

@@ -1,7 +1,7 @@
 //! Ranged reads of a block object. Each section is checked against the table of contents, and that against the name.
 
 use attestlog_storage::HeldRange;
-use attestlog_storage::codec::{EntryFrame, FrameHeaders};
+use attestlog_storage::codec::{EntryFrame, SpanHeaders};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::{FinalityProof, Header, RangeReceipt, TransferId, VerifyError};
 use bytes::Bytes;
@@ -140,7 +140,7 @@ impl<'a> BlockObject<'a> {
 
     /// Returns the unverified proof of the span's first block, which has all its headers.
     pub(super) fn decode_finality(&self, span: &Span, section: &[u8]) -> Result<FinalityProof> {
-        let frame = FrameHeaders::decode(section).map_err(|error| self.create_damage_error(error))?;
+        let frame = SpanHeaders::decode(section).map_err(|error| self.create_damage_error(error))?;
         let (header, last_header) = (frame.headers[0], frame.headers[frame.headers.len() - 1]);
         let mut range = HeldRange::from_header(&header);
         range.extend_to(&HeldRange::from_header(&last_header));

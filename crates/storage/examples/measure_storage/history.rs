@@ -26,6 +26,7 @@ pub fn measure_history(path: &Path, shape: Shape, seconds: u64) -> Result<()> {
         write_log(&mut store, Workload::new(shape, &cluster), seconds * shape.blocks_per_second)?;
     let transfer_count = store.reader.get_final_header().get_end_position() as f64;
     drop(store);
+    std::fs::write(path.join("genesis.json"), cluster.genesis.to_json())?;
     println!(
         "sealing and merging: {:.2} million transfers/s",
         transfer_count / maintenance_time.as_secs_f64() / 1e6

@@ -26,7 +26,11 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Size on disk, and the speed of sealing, starting, reading and finding ids.
-    History,
+    History {
+        /// Keeps the log in this directory, with its `genesis.json`.
+        #[arg(long)]
+        output_directory: Option<PathBuf>,
+    },
     /// Latency of the syncs of several stores that share the disk, in real time and with maintenance.
     Syncs {
         #[arg(long, default_value_t = 35)]
@@ -38,7 +42,9 @@ fn main() -> anyhow::Result<()> {
     let Arguments { directory, seconds, shape, command } = Arguments::parse();
     let directory = tempfile::tempdir_in(directory)?;
     match command {
-        Command::History => history::measure_history(directory.path(), shape, seconds),
+        Command::History { output_directory } => {
+            history::measure_history(output_directory.as_deref().unwrap_or(directory.path()), shape, seconds)
+        }
         Command::Syncs { stores } => syncs::measure_syncs(directory.path(), shape, seconds, stores),
     }
 }

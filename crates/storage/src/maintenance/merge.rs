@@ -21,12 +21,12 @@ pub(super) struct Merger {
 struct MergeJob {
     inputs: Vec<Segment>,
     input_index: usize,
-    frame_index: usize,
+    span_index: usize,
     writer: SegmentWriter,
 }
 
 impl Merger {
-    /// Copies one frame, and returns the delay until the next step.
+    /// Copies one span, and returns the delay until the next step.
     pub fn run_step(&mut self, context: &Context) -> Result<Duration> {
         let Some(mut job) = self.job.take().or_else(|| plan_job(context)) else { return Ok(SEARCH_INTERVAL) };
         let state = context.log.state.read();
@@ -38,7 +38,7 @@ impl Merger {
             job.commit(context)?;
             return Ok(Duration::ZERO);
         };
-        match context.log.try_segment(input, || job.copy_next_frame(context, input)) {
+        match context.log.try_segment(input, || job.copy_next_span(context, input)) {
             Ok(Some(byte_count)) => {
                 self.job = Some(job);
                 Ok(compute_delay(byte_count, context.config.background_bytes_per_second))
@@ -50,12 +50,12 @@ impl Merger {
 }
 
 impl MergeJob {
-    fn copy_next_frame(&mut self, context: &Context, input: Segment) -> Result<u64> {
+    fn copy_next_span(&mut self, context: &Context, input: Segment) -> Result<u64> {
         let file = context.log.open_segment(input)?;
-        let byte_count = copy_frame(&file, self.frame_index, &mut self.writer)?;
-        self.frame_index += 1;
-        if self.frame_index == file.get_frame_count() {
-            (self.input_index, self.frame_index) = (self.input_index + 1, 0);
+        let byte_count = copy_span(&file, self.span_index, &mut self.writer)?;
+        self.span_index += 1;
+        if self.span_index == file.get_span_count() {
+            (self.input_index, self.span_index) = (self.input_index + 1, 0);
         }
         Ok(byte_count)
     }
@@ -70,10 +70,10 @@ impl MergeJob {
     }
 }
 
-/// Adds the blocks of one frame to `writer`, and returns their size. A damaged frame adds nothing.
-pub(super) fn copy_frame(file: &SegmentFile, frame_index: usize, writer: &mut SegmentWriter) -> Result<u64> {
-    let headers = file.read_headers(frame_index)?;
-    let encoded = file.read_bodies(frame_index, &headers)?;
+/// Adds the blocks of one span to `writer`, and returns their size. A damaged span adds nothing.
+pub(super) fn copy_span(file: &SegmentFile, span_index: usize, writer: &mut SegmentWriter) -> Result<u64> {
+    let headers = file.read_headers(span_index)?;
+    let encoded = file.read_bodies(span_index, &headers)?;
     let byte_count = encoded.iter().map(|bytes| bytes.len() as u64).sum();
     let blocks =
         headers.headers.iter().zip(encoded).map(|(header, bytes)| file.decode_block(header.height, bytes));
@@ -89,7 +89,7 @@ fn plan_job(context: &Context) -> Option<MergeJob> {
     let target_bytes = context.config.segment_bytes;
     let inputs = (0..segments.len()).find_map(|start| select_inputs(&segments[start..], target_bytes))?;
     let writer = context.create_segment_writer("merge");
-    Some(MergeJob { inputs: inputs.to_vec(), input_index: 0, frame_index: 0, writer })
+    Some(MergeJob { inputs: inputs.to_vec(), input_index: 0, span_index: 0, writer })
 }
 
 /// Returns the prefix of `segments` that is worth merging, if there is one.

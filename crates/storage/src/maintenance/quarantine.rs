@@ -20,9 +20,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub(super) struct QuarantineReader {
     /// The files that the current pass has not opened yet, ascending.
     remaining_ranges: Vec<HeldRange>,
-    /// The open file and the count of its unread frames.
+    /// The open file and the count of its unread spans.
     open_file: Option<(HeldRange, SegmentFile, usize)>,
-    /// Every frame of that file so far has been imported.
+    /// Every span of that file so far has been imported.
     is_file_imported: bool,
     /// The first failure of the current pass.
     failure: Option<String>,
@@ -30,16 +30,16 @@ pub(super) struct QuarantineReader {
 }
 
 impl QuarantineReader {
-    /// Imports one frame, newest first like a backfill, and returns the delay until the next step.
+    /// Imports one span, newest first like a backfill, and returns the delay until the next step.
     pub fn run_step(&mut self, context: &Context, sealing_range: Option<HeldRange>) -> Result<Duration> {
-        let (range, result) = if let Some((range, file, frame_count)) = self.open_file.take() {
-            let result = import_frame(context, sealing_range, &file, frame_count - 1);
+        let (range, result) = if let Some((range, file, span_count)) = self.open_file.take() {
+            let result = import_span(context, sealing_range, &file, span_count - 1);
             self.is_file_imported &= result.is_ok();
-            if self.is_file_imported && frame_count == 1 && is_in_log(context, range, &file) {
+            if self.is_file_imported && span_count == 1 && is_in_log(context, range, &file) {
                 // The log holds the same blocks again. After a long outage, the copies would double its size.
                 context.log.segment_directory.remove_file(&format_file_name(range))?;
             }
-            self.open_file = (frame_count > 1).then_some((range, file, frame_count - 1));
+            self.open_file = (span_count > 1).then_some((range, file, span_count - 1));
             (range, result)
         } else if let Some(range) = self.remaining_ranges.pop() {
             let (name, cluster_id) = (format_file_name(range), context.log.genesis.get_cluster_id());
@@ -51,8 +51,8 @@ impl QuarantineReader {
                 OpenMode::ReadDirect,
                 cluster_id,
             );
-            let opened = opened.map(|file| (file.get_frame_count(), file));
-            (range, opened.map(|(frame_count, file)| self.open_file = Some((range, file, frame_count))))
+            let opened = opened.map(|file| (file.get_span_count(), file));
+            (range, opened.map(|(span_count, file)| self.open_file = Some((range, file, span_count))))
         } else {
             return self.plan_pass(context);
         };
@@ -92,28 +92,28 @@ fn format_file_name(range: HeldRange) -> String {
 }
 
 fn is_in_log(context: &Context, range: HeldRange, file: &SegmentFile) -> bool {
-    let frame = file.read_headers(file.get_frame_count() - 1);
+    let span = file.read_headers(file.get_span_count() - 1);
     let own = context.reader.read_header(range.last_height);
     list_uncovered_heights(range.get_heights(), &context.reader.get_ranges()).is_empty()
-        && frame.ok().zip(own.ok()).is_some_and(|(frame, own)| frame.headers.last() == Some(&own))
+        && span.ok().zip(own.ok()).is_some_and(|(span, own)| span.headers.last() == Some(&own))
 }
 
-fn import_frame(
+fn import_span(
     context: &Context,
     sealing_range: Option<HeldRange>,
     file: &SegmentFile,
     index: usize,
 ) -> Result<()> {
-    let heights = file.get_frame_range(index).get_heights();
+    let heights = file.get_span_range(index).get_heights();
     if !has_overlap(&context.reader.list_missing_ranges(), &heights) {
         return Ok(());
     }
-    let frame = file.read_headers(index)?;
+    let span = file.read_headers(index)?;
     let decode =
         |(height, bytes)| Ok::<_, StorageError>(EncodedBlock::from(&file.decode_block(height, bytes)?));
     let blocks: Vec<_> =
-        heights.clone().zip(file.read_bodies(index, &frame)?).map(decode).collect::<Result<_>>()?;
-    let certificates: Vec<_> = heights.filter_map(|height| frame.find_certificate(height).cloned()).collect();
+        heights.clone().zip(file.read_bodies(index, &span)?).map(decode).collect::<Result<_>>()?;
+    let certificates: Vec<_> = heights.filter_map(|height| span.find_certificate(height).cloned()).collect();
     // Only a hash links the blocks to this log. A certificate may be that of a replaced one.
     verify_history(&context.reader, &blocks, &[])?;
     store_history(context, sealing_range, &blocks, &certificates, None)

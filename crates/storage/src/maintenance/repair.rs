@@ -1,8 +1,8 @@
-//! Rewrites a damaged segment without its damaged frames. That leaves an ordinary gap to backfill,
+//! Rewrites a damaged segment without its damaged spans. That leaves an ordinary gap to backfill,
 //! and rebuilds a damaged id index without any peer.
 
 use super::Context;
-use super::merge::copy_frame;
+use super::merge::copy_span;
 use super::quarantine::QUARANTINE_SUFFIX;
 use crate::catalog::Segment;
 use crate::error::Result;
@@ -16,7 +16,7 @@ pub(super) fn salvage_damaged_segments(context: &Context) -> Result<()> {
 /// A crash leaves the original, which supersedes its pieces, or the pieces alone.
 fn salvage_segment(context: &Context, segment: Segment) -> Result<()> {
     let mut writer = context.create_segment_writer("repair");
-    copy_intact_frames(context, segment, &mut writer)?;
+    copy_intact_spans(context, segment, &mut writer)?;
     writer.finish_segment()?;
     let pieces = writer.take_finished_ranges();
     let is_repaired = pieces == [segment.range];
@@ -36,13 +36,13 @@ fn salvage_segment(context: &Context, segment: Segment) -> Result<()> {
     }
 }
 
-fn copy_intact_frames(context: &Context, segment: Segment, writer: &mut SegmentWriter) -> Result<()> {
+fn copy_intact_spans(context: &Context, segment: Segment, writer: &mut SegmentWriter) -> Result<()> {
     let file = match context.log.open_segment(segment) {
         Err(error) if error.is_damage() || error.is_file_missing() => return Ok(()),
         result => result?,
     };
-    for frame_index in 0..file.get_frame_count() {
-        match copy_frame(&file, frame_index, writer) {
+    for span_index in 0..file.get_span_count() {
+        match copy_span(&file, span_index, writer) {
             Err(error) if error.is_damage() => context.log.state.write().mark_damage(&error),
             result => drop(result?),
         }

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::bit_planes::{PACK_ROWS, ROW_BYTES, Row, append_pack, take_pack, take_row};
-use super::frame::{compress_bytes, decompress_bytes};
+use super::compression::{compress_bytes, decompress_bytes};
 
 /// Bounds the memory that a forged frame can claim.
 pub const MAX_FRAME_ENTRIES: u32 = 1 << 15;

@@ -9,7 +9,7 @@ use attestlog_types::{Entry, EnvelopeEntries, Header, Signature};
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
-use super::frame::{compress_bytes, decompress_bytes};
+use super::compression::{compress_bytes, decompress_bytes};
 use crate::container::encode_value;
 
 const TRUNCATED: io::ErrorKind = io::ErrorKind::UnexpectedEof;

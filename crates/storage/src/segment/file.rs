@@ -6,7 +6,7 @@ use attestlog_types::{Block, Hash, Header, TransferId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::FrameHeaders;
+use super::SpanHeaders;
 use super::entry_frame::EncodedFrame;
 use super::id_index::IdIndex;
 use super::spans::Span;
@@ -70,8 +70,8 @@ impl SegmentFile {
     ) -> Result<Self> {
         let opened = ContainerReader::open(directory, name, mode, cluster_id);
         let (reader, footer): (_, SegmentFooter) = opened.map_err(name_heights(range))?;
-        if footer.spans.iter().any(|frame| frame.range.last_height > range.last_height)
-            || coalesce_ranges(footer.spans.iter().map(|frame| frame.range)) != [range]
+        if footer.spans.iter().any(|span| span.range.last_height > range.last_height)
+            || coalesce_ranges(footer.spans.iter().map(|span| span.range)) != [range]
         {
             return Err(name_heights(range)(
                 reader.create_damage_error("the content does not match the file name"),
@@ -80,43 +80,43 @@ impl SegmentFile {
         Ok(Self { range, reader, footer })
     }
 
-    pub fn get_frame_count(&self) -> usize {
+    pub fn get_span_count(&self) -> usize {
         self.footer.spans.len()
     }
 
-    pub fn get_frame_range(&self, frame_index: usize) -> HeldRange {
-        self.footer.spans[frame_index].range
+    pub fn get_span_range(&self, span_index: usize) -> HeldRange {
+        self.footer.spans[span_index].range
     }
 
-    /// Returns the index of the first frame whose range satisfies the monotonic `predicate`, which
+    /// Returns the index of the first span whose range satisfies the monotonic `predicate`, which
     /// the segment's own range satisfies.
-    pub fn find_frame(&self, predicate: impl Fn(&HeldRange) -> bool) -> usize {
-        self.footer.spans.partition_point(|frame| !predicate(&frame.range)).min(self.get_frame_count() - 1)
+    pub fn find_span(&self, predicate: impl Fn(&HeldRange) -> bool) -> usize {
+        self.footer.spans.partition_point(|span| !predicate(&span.range)).min(self.get_span_count() - 1)
     }
 
     pub fn find_last_certified_header(&self) -> Result<Option<CertifiedHeader>> {
-        for frame_index in (0..self.get_frame_count()).rev() {
-            let frame = self.read_headers(frame_index)?;
+        for span_index in (0..self.get_span_count()).rev() {
+            let span = self.read_headers(span_index)?;
             let certify_header = |header: &Header| {
                 Some(CertifiedHeader {
                     header: *header,
-                    certificate: frame.find_certificate(header.height)?.clone(),
+                    certificate: span.find_certificate(header.height)?.clone(),
                 })
             };
-            if let Some(last) = frame.headers.iter().rev().find_map(certify_header) {
+            if let Some(last) = span.headers.iter().rev().find_map(certify_header) {
                 return Ok(Some(last));
             }
         }
         Ok(None)
     }
 
-    pub fn read_headers(&self, frame_index: usize) -> Result<FrameHeaders> {
-        let frame = &self.footer.spans[frame_index];
-        self.decode_section(frame.range, frame.headers, |section| {
-            let decoded = FrameHeaders::decode(section)?;
+    pub fn read_headers(&self, span_index: usize) -> Result<SpanHeaders> {
+        let span = &self.footer.spans[span_index];
+        self.decode_section(span.range, span.headers, |section| {
+            let decoded = SpanHeaders::decode(section)?;
             let heights = decoded.headers.iter().map(|header| header.height);
-            if !heights.eq(frame.range.get_heights())
-                || coalesce_ranges(decoded.headers.iter().map(HeldRange::from_header)) != [frame.range]
+            if !heights.eq(span.range.get_heights())
+                || coalesce_ranges(decoded.headers.iter().map(HeldRange::from_header)) != [span.range]
             {
                 return Err(std::io::Error::other("the headers do not match the footer"));
             }
@@ -124,19 +124,19 @@ impl SegmentFile {
         })
     }
 
-    /// Returns the bytes of each block of the frame.
-    pub fn read_bodies(&self, frame_index: usize, headers: &FrameHeaders) -> Result<Vec<Bytes>> {
-        let frame = &self.footer.spans[frame_index];
-        let sections = self.reader.read_sections(&Vec::from_iter(frame.iter_body_sections()));
-        let sections = sections.map_err(name_heights(frame.range))?;
-        (frame.decode_blocks(self.reader.version, &sections, &headers.headers))
+    /// Returns the bytes of each block of the span.
+    pub fn read_bodies(&self, span_index: usize, headers: &SpanHeaders) -> Result<Vec<Bytes>> {
+        let span = &self.footer.spans[span_index];
+        let sections = self.reader.read_sections(&Vec::from_iter(span.iter_body_sections()));
+        let sections = sections.map_err(name_heights(span.range))?;
+        (span.decode_blocks(self.reader.version, &sections, &headers.headers))
             .and_then(|blocks| blocks.into_iter().collect())
-            .map_err(|error| self.create_damage_error(frame.range, error))
+            .map_err(|error| self.create_damage_error(span.range, error))
     }
 
     /// Returns the frame that holds `position`, which lies in the segment, or `None` in a segment of version 1.
     pub fn read_entry_frame(&self, position: u64) -> Result<Option<EncodedFrame>> {
-        let span = self.find_span(position);
+        let span = self.get_span_at(position);
         let Some(index) = span.find_frame(position) else { return Ok(None) };
         let bytes = self.reader.read_section(span.frames[index].section).map_err(name_heights(span.range))?;
         let frame = EncodedFrame::parse(bytes.into(), span.get_frame_positions(index));
@@ -145,11 +145,11 @@ impl SegmentFile {
 
     /// Returns the error for the frame of `position`, which matches its checksum but is invalid.
     pub fn create_frame_error(&self, position: u64, reason: std::io::Error) -> StorageError {
-        self.create_damage_error(self.find_span(position).range, reason)
+        self.create_damage_error(self.get_span_at(position).range, reason)
     }
 
-    fn find_span(&self, position: u64) -> &Span {
-        &self.footer.spans[self.find_frame(|range| range.end_position > position)]
+    fn get_span_at(&self, position: u64) -> &Span {
+        &self.footer.spans[self.find_span(|range| range.end_position > position)]
     }
 
     pub fn estimate_memory_bytes(&self) -> usize {
@@ -180,19 +180,19 @@ impl SegmentFile {
         Ok(offsets.filter(move |it| *it < end_position - first_position).map(move |it| first_position + it))
     }
 
-    /// Returns the first height whose block or certificate is changed in the frame of exactly `heights`.
-    /// Returns `None` if there is no such frame, or if it no longer decompresses.
+    /// Returns the first height whose block or certificate is changed in the span of exactly `heights`.
+    /// Returns `None` if there is no such span, or if it no longer decompresses.
     pub fn find_changed_height(&self, heights: RangeInclusive<u64>) -> Option<u64> {
-        let frame_index = self.footer.spans.iter().position(|frame| frame.range.get_heights() == heights)?;
-        let frame = &self.footer.spans[frame_index];
-        let Ok(FrameHeaders { headers, .. }) = self.read_headers(frame_index) else {
-            let changed = self.reader.read_unverified_section(frame.headers).ok()?;
-            let original = FrameHeaders::decode(&frame.headers.restore_content(&changed)?).ok()?;
-            return original.find_difference(&FrameHeaders::decode(&changed).ok()?);
+        let span_index = self.footer.spans.iter().position(|span| span.range.get_heights() == heights)?;
+        let span = &self.footer.spans[span_index];
+        let Ok(SpanHeaders { headers, .. }) = self.read_headers(span_index) else {
+            let changed = self.reader.read_unverified_section(span.headers).ok()?;
+            let original = SpanHeaders::decode(&span.headers.restore_content(&changed)?).ok()?;
+            return original.find_difference(&SpanHeaders::decode(&changed).ok()?);
         };
         let read_section = |section| self.reader.read_unverified_section(section).ok().map(Bytes::from);
-        let sections = frame.iter_body_sections().map(read_section).collect::<Option<Vec<_>>>()?;
-        let mut blocks = frame.decode_blocks(self.reader.version, &sections, &headers).ok()?.into_iter();
+        let sections = span.iter_body_sections().map(read_section).collect::<Option<Vec<_>>>()?;
+        let mut blocks = span.decode_blocks(self.reader.version, &sections, &headers).ok()?.into_iter();
         let index = blocks.position(|bytes| !bytes.is_ok_and(|bytes| Block::decode(bytes).is_ok()))?;
         Some(headers[index].height)
     }

@@ -4,7 +4,9 @@ use std::io;
 use std::ops::Range;
 
 use attestlog_types::entry_tree::SUBTREE_ENTRIES;
-use attestlog_types::{DecodeError, EncodedBlock, Entry, EnvelopeEntries, Header};
+use attestlog_types::{
+    DecodeError, EncodedBlock, Entry, EnvelopeEntries, Header, MAX_BLOCK_ENTRIES, Operation,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -14,6 +16,11 @@ use super::envelopes::Envelopes;
 use super::version_1;
 use crate::catalog::HeldRange;
 use crate::container::Section;
+
+/// The limit on `StorageConfig::span_bytes`. One more block may follow it.
+pub(super) const MAX_SPAN_BYTES: usize = 8 << 20;
+/// Bounds the memory that a forged span can claim.
+pub(super) const MAX_SPAN_ENTRIES: usize = MAX_SPAN_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Span {
@@ -43,7 +50,9 @@ impl Span {
             let entry_count = frame.end_offset.checked_sub(offset)?;
             (1..=MAX_FRAME_ENTRIES).contains(&entry_count).then_some(frame.end_offset)
         });
-        end_offset.and_then(|offset| self.range.first_position.checked_add(offset.into()))
+        end_offset
+            .filter(|offset| *offset as usize <= MAX_SPAN_ENTRIES)
+            .and_then(|offset| self.range.first_position.checked_add(offset.into()))
             == Some(self.range.end_position)
     }
 

@@ -3,16 +3,15 @@
 
 use std::io;
 
-use attestlog_types::{MAX_BLOCK_ENTRIES, Operation};
 use borsh::BorshDeserialize;
 use wide::u8x16;
 
 use super::bit_planes::{ROW_BYTES, Row};
+use super::compression::decompress_bytes;
 use super::entry_frame::decompress_extensions;
 use super::envelopes::{Envelopes, decompress_lengths};
 use super::file::SegmentFooter;
-use super::frame::{MAX_FRAME_BYTES, decompress_bytes};
-use super::spans::{Span, SpanBodies};
+use super::spans::{MAX_SPAN_ENTRIES, Span, SpanBodies};
 
 pub(super) const VERSION: u32 = 1;
 /// An item of the id index has all 32 bits of the hash.
@@ -22,7 +21,6 @@ pub(super) const INDEX_ITEM_BYTES: usize = 7;
 const TILE_ROWS: usize = ROW_BYTES;
 /// A square of this many vectors, of as many bytes each, is transposed in registers.
 const LANE_COUNT: usize = 16;
-const MAX_ROWS: usize = MAX_FRAME_BYTES / Operation::MIN_ENCODED_BYTES + MAX_BLOCK_ENTRIES;
 
 type Tile = [Row; TILE_ROWS];
 
@@ -64,7 +62,7 @@ pub(super) fn decode_bodies(mut section: &[u8], row_count: usize) -> io::Result<
 }
 
 fn decompress_column(compressed: &[u8], row_count: usize) -> io::Result<Vec<u8>> {
-    match decompress_bytes(compressed, MAX_ROWS)? {
+    match decompress_bytes(compressed, MAX_SPAN_ENTRIES)? {
         column if column.len() == row_count => Ok(column),
         column => {
             Err(io::Error::other(format!("a column has {} entries, expected {row_count}", column.len())))

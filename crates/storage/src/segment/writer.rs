@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use attestlog_types::{Certificate, EncodedBlock, Header, MAX_BLOCK_ENTRIES};
 
-use super::FrameHeaders;
+use super::SpanHeaders;
 use super::file::SegmentFooter;
-use super::frame::MAX_FRAME_BYTES;
 use super::id_index::{IdIndexBuilder, MAX_ENTRY_COUNT};
-use super::spans::{FrameSection, Span, SpanEncoder};
+use super::spans::{FrameSection, MAX_SPAN_BYTES, Span, SpanEncoder};
 use crate::catalog::HeldRange;
 use crate::config::StorageConfig;
 use crate::container::ContainerWriter;
@@ -125,7 +124,7 @@ impl SegmentBuilder {
             if config.object_limits.is_object_end(&parent, Some(header)) {
                 self.certify_object_end(&parent);
             }
-            if self.block_bytes >= config.frame_bytes.min(MAX_FRAME_BYTES) {
+            if self.block_bytes >= config.span_bytes.min(MAX_SPAN_BYTES) {
                 self.write_span()?;
             }
         }
@@ -163,7 +162,7 @@ impl SegmentBuilder {
         let mut range = HeldRange::from_header(blocks[0].get_header());
         range.extend_to(&self.range);
         let headers = Vec::from_iter(blocks.iter().map(|block| *block.get_header()));
-        let header_section = self.file.append_section(&FrameHeaders::encode(&headers, &self.certificates))?;
+        let header_section = self.file.append_section(&SpanHeaders::encode(&headers, &self.certificates))?;
         let mut entry_offset = range.first_position - self.range.first_position;
         let envelopes = self.span_encoder.encode_blocks(&blocks, &headers, |envelope| {
             for (operation, result) in envelope.operations.iter().zip(envelope.results) {

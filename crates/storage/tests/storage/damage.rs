@@ -166,7 +166,7 @@ fn assert_reported_and_repaired(disk: &Disk, final_height: u64) {
 #[test]
 fn bit_flip_and_truncation_at_every_segment_offset_are_reported_and_repaired() {
     let mut original = Disk::new_initialized(1);
-    original.config.frame_bytes = 500;
+    original.config.span_bytes = 500;
     let mut store = original.open_store().unwrap();
     append_final_blocks(&mut store, 1..=4).unwrap();
     store.maintenance.seal_all().unwrap();

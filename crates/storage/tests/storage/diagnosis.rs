@@ -88,7 +88,7 @@ fn several_changed_bytes_give_the_height_of_a_body_or_else_the_heights_of_the_ba
 
 fn create_single_frame() -> Disk {
     let mut disk = create_single_batch();
-    disk.config.frame_bytes = 1 << 20;
+    disk.config.span_bytes = 1 << 20;
     disk.config.seal_interval = Duration::from_secs(60);
     disk.open_store().unwrap().maintenance.seal_all().unwrap();
     disk

@@ -171,7 +171,7 @@ fn import_refuses_blocks_that_are_not_proven_final() {
 #[test]
 fn entries_and_receipts_of_frames_equal_those_of_their_blocks() {
     let mut disk = Disk::new_initialized(1);
-    (disk.config.frame_bytes, disk.config.segment_bytes) = (32 << 10, 1 << 20);
+    (disk.config.span_bytes, disk.config.segment_bytes) = (32 << 10, 1 << 20);
     let (mut store, mut random) = (disk.open_store().unwrap(), SmallRng::seed_from_u64(1));
     let (mut parent, mut blocks) = (*get_genesis().get_header(), Vec::new());
     for entry_count in [3, 0, 509, 512, 1, 513, 0, 0, 2_500, 100, 1_024, 300, 300, 7, 40] {

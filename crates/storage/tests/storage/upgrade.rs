@@ -115,7 +115,7 @@ fn directory_of_a_later_version_is_refused_unchanged() {
 fn segments_hold_every_kind_field_and_effect_after_format_1() {
     let mut disk = Disk::new_initialized(1);
     // One frame holds both formats, and both epochs.
-    disk.config.frame_bytes = 1 << 20;
+    disk.config.span_bytes = 1 << 20;
     let mut store = disk.open_store().unwrap();
     let mut blocks = Vec::from_iter((1..=3).map(get_block));
     let hash = Some(Hash([1; 32]));

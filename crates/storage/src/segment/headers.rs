@@ -1,38 +1,15 @@
 //! The headers and certificates of a span. They form a section of their own, so that a finality proof reads no entries.
 
-use std::cell::RefCell;
 use std::io;
 
 use attestlog_types::{Certificate, Hash, Header, HeaderOptions};
 use borsh::{BorshDeserialize, BorshSerialize};
-use zstd::bulk::{Compressor, Decompressor};
 
+use super::compression::{compress_bytes, decompress_bytes};
 use crate::container::encode_value;
 
-const COMPRESSION_LEVEL: i32 = 1;
-/// The limit on `StorageConfig::frame_bytes`. One more block may follow it.
-pub(super) const MAX_FRAME_BYTES: usize = 8 << 20;
-/// Far above the headers and certificates of a frame at the default size, with 2,048 verifiers.
+/// Far above the headers and certificates of a span at the default size, with 2,048 verifiers.
 const MAX_HEADER_SECTION_BYTES: usize = 256 << 20;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-pub(super) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
-    let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.compress(bytes));
-    compressed.expect("zstd sizes its output for the worst case")
-}
-
-/// `max_length` bounds the memory that a forged frame can claim.
-pub(super) fn decompress_bytes(bytes: &[u8], max_length: usize) -> io::Result<Vec<u8>> {
-    let length = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten();
-    let length = (length.filter(|length| *length <= max_length as u64))
-        .ok_or_else(|| io::Error::other("the compressed data has no valid length"))?;
-    DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(bytes, length as usize))
-}
 
 /// The fields of a header that do not follow from its parent.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -79,13 +56,13 @@ struct HeaderPatch {
     options: HeaderOptions,
 }
 
-pub struct FrameHeaders {
+pub struct SpanHeaders {
     /// Consecutive, and at least one.
     pub headers: Vec<Header>,
     certificates: Vec<Certificate>,
 }
 
-impl FrameHeaders {
+impl SpanHeaders {
     /// `headers` is not empty, and each follows from the one before it.
     pub fn encode(headers: &[Header], certificates: &[Certificate]) -> Vec<u8> {
         let deltas = Vec::from_iter(headers.windows(2).map(|pair| HeaderDelta::new(&pair[0], &pair[1])));
@@ -117,12 +94,12 @@ impl FrameHeaders {
             headers.push(header);
         }
         if let Some(HeaderPatch { height, .. }) = next_patch {
-            return Err(io::Error::other(format!("the frame has no header to patch at height {height}")));
+            return Err(io::Error::other(format!("the span has no header to patch at height {height}")));
         }
         Ok(Self { headers, certificates })
     }
 
-    /// Returns the index of `height`, which the frame holds.
+    /// Returns the index of `height`, which the span holds.
     pub fn get_index(&self, height: u64) -> usize {
         (height - self.headers[0].height) as usize
     }
