@@ -87,12 +87,16 @@ def test_archived_ids_and_keys_keep_their_results_and_an_unsent_id_expires(clust
 
 def test_hung_bucket_fails_only_the_archived_reads_and_gives_no_final_answer(cluster):
     ids = [cluster.first_result["id"], cluster.unsent_id]
-    paths = [*(f"/v1/transfers/{id}" for id in ids), "/v1/log?from=0", "/v1/accounts/1/history"] * 20
+    paths = [
+        *(f"/v1/transfers/{id}" for id in ids),
+        "/v1/log?from=0",
+        f"/v1/accounts/{min(cluster.model.accounts)}/history",
+    ] * 20
     cluster.s3.set_fault(cluster.bucket, "slow")
     try:
         with ThreadPoolExecutor(len(paths)) as pool:
             replies = list(pool.map(lambda path: cluster.send_request(path, server=WRITER), paths))
-        assert {status_code for status_code, _ in replies} <= {429, 503}, replies
+        assert [reply for status_code, reply in replies if status_code not in (429, 503)] == []
         # The reads above still wait for the bucket, whose requests have not been answered.
         result = wait_until(lambda: commit_transfer(cluster), "a transfer commits")
         assert fetch_page(cluster, WRITER, f"/v1/transfers/{result['id']}")["status"] == "committed"
