@@ -1,5 +1,7 @@
 # Account history on observers
 
+The postings by height were later replaced by [postings by position](history-by-position.md).
+
 ## The problem
 
 The fraud team asks for an account's entries in a time range, in pages. The log is ordered by position, so without an

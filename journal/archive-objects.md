@@ -19,7 +19,7 @@ An archive is a directory or `s3://BUCKET/PREFIX`. A reader trusts neither the s
 | `logs/INCARNATION/snapshots/TIME-HEIGHT.HASH` | A finality proof and the state manifest of its block |
 | `logs/INCARNATION/backups/FIRST-LAST.HASH`, `expired/HEIGHT` | Empty. They record [a finished backup and an expiry](archive-commands.md). |
 | `chunks/INDEX-COUNT-ROOT` | One chunk of a state |
-| `logs/INCARNATION/history/TIME-FIRST-END.HASH`, `history-parts/HASH` | The account index of one snapshot interval, by its positions |
+| `history/NAME/PART` | One [whole run](history-by-position.md#in-the-archive) of the account index |
 
 `NAME` is `RANGE.OVERLAP.LAST_HASH.CONTENTS_LENGTH.CONTENT_HASH`. `RANGE` is a segment's six numbers: heights, positions and times. Structures are borsh, and hashes are BLAKE3 with keys under `attestlog/archive/`.
 
@@ -36,7 +36,7 @@ Nodes keep different certificates, so an object continues to its writer's next o
 | Table of contents | The cluster id, the entries of a frame, each span's range, the id index's key and page bounds, and the offset, length and hash of each section. Its hash is `CONTENT_HASH`. |
 | For each **span**, about 1 s of blocks: headers | A segment's header section, with one certificate, for the last block |
 | Envelopes | Their lengths, signatures and attachments. No receipt reads them. |
-| **Frames** | The entries of 1,024 consecutive positions in a segment's 64 columns, and the Merkle siblings of the first and last block, which the frame may cut. A column is one byte if it is constant, and otherwise raw or zstd. |
+| **Frames** | The entries of 1,024 consecutive positions as [a segment's frame](segment-frames.md), with the Merkle siblings of the first and last block, which the frame may cut. The measurements below are of the first codec: 64 columns, each constant, raw or zstd. |
 | Id index | A segment's pages of 1,024 items. The key derives from `LAST_HASH`, so a reader can recompute it, and a client cannot know it while choosing ids. |
 
 A frame's siblings are the roots of the subtrees outside it, so a frame and a header give a receipt whatever the block's size. That is two concurrent ranged reads. One read would need a certificate in each frame, and nodes keep only one a second.
@@ -99,6 +99,8 @@ That makes a second backup cheap, but saves little from one day to the next: key
 A restore needs a snapshot, the blocks of its id window and those above. Expiry cuts at a snapshot's id window, and deletes the chunks that only expired manifests name.
 
 ## The account index
+
+This first design was not built. [Runs that are the same on every node](history-by-position.md#in-the-archive) replaced it.
 
 A **posting** is an account, a position, and the change of that account's balance. The postings of one snapshot interval are sorted and cut into parts of about 64 MB. A part has a table of contents and pages of LEB128 deltas, and each page begins with
 its first account's total change so far. A manifest names the parts. So an account's day costs three reads, and a balance is the previous snapshot's plus a sum, with no frame read.

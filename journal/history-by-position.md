@@ -52,6 +52,6 @@ MEASUREMENTS
 ## Limits
 
 - A new node trusts no archived run that it has not built itself. A query of an old period makes it index the archived blocks from there to its own, and fails until then. The other nodes answer meanwhile.
-- A query reads archived runs one after another, at up to four requests each. At the customer's rate a year is 250 runs, so a dormant account's page from a remote bucket needs retries, which find the upper levels cached.
+- An old balance or a dormant account's page reads every later archived run: up to five requests each, 64 runs at a time. At the customer's rate a year is 250 runs. That was not measured against a remote bucket.
 - Verifiers postpone indexing above 100,000 entries/s. A gateway then answers for no period, since each balance needs the head. Observers do not postpone.
 - Commands that read an archive scan its blocks. They could not know that a run is complete.

@@ -71,7 +71,7 @@ pub struct LostRange {
 }
 
 /// The copies of whole runs in a node's archives. They are not trusted.
-pub trait RunArchive {
+pub trait RunArchive: Sync {
     /// Returns `bytes` of the run from an archive whose copy `is_valid` accepts, or `None` if every archive has answered
     /// and none has one.
     fn read_run(

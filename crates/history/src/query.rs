@@ -1,5 +1,6 @@
 //! Reads a page of an account's history, or a past balance. A page is complete up to its end, or the read fails.
 
+use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
@@ -26,7 +27,7 @@ impl HistoryIndex {
                 Err(_) if query.order == HistoryOrder::Descending && page.is_full() => {
                     page.end_before_next_entry()
                 }
-                result => drop(result?),
+                result => result?,
             }
             page.read_candidates()?;
             // Only entries have balances.
@@ -153,67 +154,65 @@ impl<'a> AccountReader<'a> {
 
     /// Sums the postings from `position` to the head.
     fn sum_changes_from(&self, position: u64) -> Result<Change> {
+        let (parts, search) = (self.divide_positions(position..self.head.get_end_position()), self.search);
         let mut sum = Change::default();
-        for (positions, run) in self.divide_positions(position..self.head.get_end_position()) {
-            sum = match run {
-                Some(run) => sum + self.search.sum_changes(run, &positions)?,
-                None => self.scan_postings(positions)?.iter().fold(sum, |sum, it| sum + it.get_change()),
+        for (positions, change) in iter_run_reads(&parts, |run, positions| search.sum_changes(run, positions)) {
+            sum = match change {
+                Some(change) => sum + change?,
+                None => self.scan_postings(positions.clone())?.iter().fold(sum, |sum, it| sum + it.get_change()),
             };
         }
         Ok(sum)
     }
 
-    fn visit_postings(
-        &self,
-        positions: Range<u64>,
-        order: HistoryOrder,
-        visit: &mut Visitor,
-    ) -> Result<ControlFlow<()>> {
-        let mut parts = self.divide_positions(positions);
+    fn visit_postings(&self, positions: Range<u64>, order: HistoryOrder, visit: &mut Visitor) -> Result<()> {
+        let (mut parts, search) = (self.divide_positions(positions), self.search);
         if order == HistoryOrder::Descending {
             parts.reverse();
         }
-        for (mut remaining, run) in parts {
-            while !remaining.is_empty() {
-                for posting in self.take_postings(run, &mut remaining, order)? {
+        let first_reads = iter_run_reads(&parts, |run, positions| search.read_postings(run, positions, order));
+        for ((positions, first_read), (_, run)) in first_reads.zip(&parts) {
+            let scan_postings = || self.scan_postings(positions.clone()).map(|postings| (postings, 0..0));
+            let (mut postings, mut remaining) = first_read.unwrap_or_else(scan_postings)?;
+            loop {
+                if order == HistoryOrder::Descending {
+                    postings.reverse();
+                }
+                for posting in postings {
                     if visit(posting)?.is_break() {
-                        return Ok(ControlFlow::Break(()));
+                        return Ok(());
                     }
                 }
+                let Some(run) = run.filter(|_| !remaining.is_empty()) else { break };
+                (postings, remaining) = search.read_postings(run, &remaining, order)?;
             }
         }
-        Ok(ControlFlow::Continue(()))
+        Ok(())
     }
+}
 
-    /// Returns the first postings of `remaining` in `order`, and narrows it to the positions that may have further ones.
-    fn take_postings(
-        &self,
-        run: Option<&Run>,
-        remaining: &mut Range<u64>,
-        order: HistoryOrder,
-    ) -> Result<Vec<Posting>> {
-        let positions = std::mem::take(remaining);
-        let mut postings = match (run, order) {
-            (None, _) => self.scan_postings(positions.clone())?,
-            (Some(run), HistoryOrder::Ascending) => {
-                let page = self.search.read_page(run, positions.start + 1)?;
-                *remaining = page.next_position.unwrap_or(positions.end)..positions.end;
-                page.postings
-            }
-            (Some(run), HistoryOrder::Descending) => {
-                let page = self.search.read_page(run, positions.end)?;
-                let first_position = page.postings.first().map(Posting::get_position);
-                let end = first_position.filter(|it| page.may_follow_postings && *it < positions.end);
-                *remaining = positions.start..end.unwrap_or(positions.start);
-                page.postings
-            }
-        };
-        postings.retain(|posting| positions.contains(&posting.get_position()));
-        if order == HistoryOrder::Descending {
-            postings.reverse();
+/// Yields each of `parts` with the result of `read` if it has a run. Archived runs are read ahead, in growing batches of
+/// concurrent reads: a busy account needs only the first, and a dormant one hundreds.
+fn iter_run_reads<'a, T: Send>(
+    mut parts: &'a [(Range<u64>, Option<&'a Run>)],
+    read: impl Fn(&Run, &Range<u64>) -> T + Sync,
+) -> impl Iterator<Item = (&'a Range<u64>, Option<T>)> {
+    const MAX_BATCH_RUNS: usize = 64;
+    let (mut results, mut batch_size) = (VecDeque::new(), 1);
+    std::iter::from_fn(move || {
+        let read_part = |(positions, run): &(Range<u64>, Option<&Run>)| run.map(|run| read(run, positions));
+        let count = parts.iter().take(batch_size).take_while(|(_, run)| run.is_some_and(Run::is_archived)).count();
+        if results.is_empty() && count > 0 {
+            batch_size = MAX_BATCH_RUNS.min(4 * batch_size);
+            std::thread::scope(|scope| {
+                let threads = Vec::from_iter(parts[1..count].iter().map(|part| scope.spawn(|| read_part(part))));
+                results.push_back(read_part(&parts[0]));
+                results.extend(threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")));
+            });
         }
-        Ok(postings)
-    }
+        let part = parts.split_off_first()?;
+        Some((&part.0, results.pop_front().unwrap_or_else(|| read_part(part))))
+    })
 }
 
 /// Collects a page from postings in the query's order. Where it ends depends only on the log, so that nodes agree.

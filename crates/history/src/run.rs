@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use attestlog_storage::Cache;
 use attestlog_types::Hash;
+use attestlog_types::history::HistoryOrder;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
@@ -258,14 +259,14 @@ impl Run {
 
 /// One account's postings in one page.
 #[derive(Default)]
-pub struct AccountPage {
+struct AccountPage {
     /// Of the run's postings before `postings`.
-    pub earlier_change: Change,
-    pub postings: Vec<Posting>,
+    earlier_change: Change,
+    postings: Vec<Posting>,
     /// The previous page may have postings of the account.
-    pub may_follow_postings: bool,
+    may_follow_postings: bool,
     /// The position of the account's first posting in the next page.
-    pub next_position: Option<u64>,
+    next_position: Option<u64>,
 }
 
 /// Searches the runs for one query.
@@ -287,7 +288,7 @@ impl RunSearch<'_> {
     }
 
     /// Reads the last page that begins before the account's `end_position`, or else the first page.
-    pub fn read_page(&self, run: &Run, end_position: u64) -> Result<AccountPage> {
+    fn read_page(&self, run: &Run, end_position: u64) -> Result<AccountPage> {
         let (mut section, mut next_key) = (run.id.root, None::<Key>);
         let first_key = loop {
             let Directory { holds_pages, children } = &*self.read_directory(run, &section)?;
@@ -309,6 +310,21 @@ impl RunSearch<'_> {
             may_follow_postings: begins_page,
             next_position: next_key.filter(|key| key.0 == self.account).map(|key| key.1),
         })
+    }
+
+    /// Returns the postings of the page at the end of `positions` where `order` begins, ascending, and the positions that may
+    /// have further ones.
+    pub fn read_postings(&self, run: &Run, positions: &Range<u64>, order: HistoryOrder) -> Result<(Vec<Posting>, Range<u64>)> {
+        let is_ascending = order == HistoryOrder::Ascending;
+        let mut page = self.read_page(run, if is_ascending { positions.start + 1 } else { positions.end })?;
+        let remaining = if is_ascending {
+            page.next_position.unwrap_or(positions.end)..positions.end
+        } else {
+            let first_position = page.postings.first().map(Posting::get_position);
+            positions.start..first_position.filter(|it| page.may_follow_postings && *it < positions.end).unwrap_or(0)
+        };
+        page.postings.retain(|posting| positions.contains(&posting.get_position()));
+        Ok((page.postings, remaining))
     }
 
     /// Sums the account's postings at `positions`, in at most two page reads.

@@ -1,9 +1,9 @@
 //! The node's archives as one query or one step of the history index reads them.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use attestlog_archive::{ArchiveSet, Coordinate};
@@ -15,6 +15,7 @@ use attestlog_types::epoch::EpochChain;
 use attestlog_types::wire::BlockSelector;
 use attestlog_types::{BlockReceipt, FinalityProof, TransferId};
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::shared::Shared;
 
@@ -30,9 +31,9 @@ pub enum AccessLimit {
 pub struct ArchiveAccess<'a> {
     pub shared: &'a Shared,
     limit: AccessLimit,
-    was_requested: Cell<bool>,
+    was_requested: AtomicBool,
     /// A query mostly needs one block's proof several times.
-    last_finality: RefCell<Option<FinalityProof>>,
+    last_finality: Mutex<Option<FinalityProof>>,
 }
 
 impl<'a> ArchiveAccess<'a> {
@@ -49,14 +50,14 @@ impl<'a> ArchiveAccess<'a> {
 
     /// Returns whether a read has needed an archive.
     pub fn was_requested(&self) -> bool {
-        self.was_requested.get()
+        self.was_requested.load(Ordering::Relaxed)
     }
 
     fn run_read<T, E: ToString>(
         &self,
         read: impl FnOnce(&ArchiveSet, &EpochChain) -> Result<T, E>,
     ) -> Result<T, StorageError> {
-        self.was_requested.set(true);
+        self.was_requested.store(true, Ordering::Relaxed);
         let result = match self.limit {
             AccessLimit::Denied => Err("they are slow, or too many reads wait for them".into()),
             AccessLimit::Deadline(deadline) if Instant::now() > deadline => {
@@ -76,7 +77,7 @@ impl<'a> ArchiveAccess<'a> {
     }
 
     fn find_cached_finality(&self, height: u64) -> Option<FinalityProof> {
-        let FinalityProof { header, descendants, certificate } = self.last_finality.borrow().clone()?;
+        let FinalityProof { header, descendants, certificate } = self.last_finality.lock().clone()?;
         let mut headers =
             std::iter::once(header).chain(descendants).skip_while(|header| header.height != height);
         Some(FinalityProof { header: headers.next()?, descendants: headers.collect(), certificate })
@@ -100,7 +101,7 @@ impl ArchivedLog for ArchiveAccess<'_> {
         };
         let proof =
             self.run_read(|archives, epochs| archives.read_finality(epochs, last_height, coordinate, value))?;
-        self.last_finality.replace(proof.clone());
+        self.last_finality.lock().clone_from(&proof);
         Ok(proof)
     }
 

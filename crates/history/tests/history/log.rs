@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use attestlog_history::{FinalLog, HistoryError, LostRange, Result, RunArchive, RunId};
 use attestlog_types::testing::{GENESIS_TIMESTAMP_US, TestCluster};
@@ -11,6 +13,7 @@ use attestlog_types::{
     Account, AccountKind, Currency, Effect, Entry, Hash, Header, Operation, OperationKind, ResultCode,
     TransferId,
 };
+use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -32,10 +35,10 @@ pub fn create_reference(number: u8) -> [u8; 16] {
 
 #[derive(Default)]
 pub struct MemoryArchive {
-    pub runs: RefCell<BTreeMap<String, Vec<u8>>>,
-    pub is_writer: Cell<bool>,
-    pub is_down: Cell<bool>,
-    pub read_entry_count: Cell<u64>,
+    pub runs: Mutex<BTreeMap<String, Vec<u8>>>,
+    pub is_writer: bool,
+    pub is_down: AtomicBool,
+    pub read_entry_count: AtomicU64,
 }
 
 pub struct MemoryLog {
@@ -157,7 +160,7 @@ impl MemoryLog {
     fn check_height(&self, height: u64) -> Result<()> {
         let is_pruned = (1..=self.pruned_height.get()).contains(&height);
         if let Some(archive) = self.archive.as_ref().filter(|_| is_pruned) {
-            archive.read_entry_count.update(|count| count + 1);
+            archive.read_entry_count.fetch_add(1, Relaxed);
             return archive.check_availability();
         }
         let timestamp_us = get_timestamp_us(height);
@@ -243,7 +246,7 @@ impl FinalLog for MemoryLog {
 
 impl MemoryArchive {
     fn check_availability(&self) -> Result<()> {
-        (!self.is_down.get()).then_some(()).ok_or_else(|| HistoryError::Log("the archive is down".into()))
+        (!self.is_down.load(Relaxed)).then_some(()).ok_or_else(|| HistoryError::Log("the archive is down".into()))
     }
 }
 
@@ -255,7 +258,7 @@ impl RunArchive for MemoryArchive {
         is_valid: &dyn Fn(&[u8]) -> bool,
     ) -> Result<Option<Vec<u8>>> {
         self.check_availability()?;
-        let runs = self.runs.borrow();
+        let runs = self.runs.lock();
         let bytes =
             runs.get(&id.format_name()).and_then(|run| run.get(bytes.start as usize..bytes.end as usize));
         Ok(bytes.filter(|bytes| is_valid(bytes)).map(<[u8]>::to_vec))
@@ -263,14 +266,14 @@ impl RunArchive for MemoryArchive {
 
     fn write_run(&self, id: &RunId, read: &dyn Fn(Range<u64>) -> Result<Vec<u8>>) -> Result<()> {
         self.check_availability()?;
-        if self.is_writer.get() {
-            self.runs.borrow_mut().insert(id.format_name(), read(0..id.get_length())?);
+        if self.is_writer {
+            self.runs.lock().insert(id.format_name(), read(0..id.get_length())?);
         }
         Ok(())
     }
 
     fn read_back_run(&self, id: &RunId, read: &dyn Fn(Range<u64>) -> Result<Vec<u8>>) -> Result<bool> {
         self.write_run(id, read)?;
-        Ok(self.runs.borrow().get(&id.format_name()) == Some(&read(0..id.get_length())?))
+        Ok(self.runs.lock().get(&id.format_name()) == Some(&read(0..id.get_length())?))
     }
 }

@@ -32,7 +32,7 @@ fn draw_query(random: &mut SmallRng, log: &MemoryLog) -> HistoryQuery {
 #[test]
 fn every_page_and_balance_is_right_or_not_indexed_at_every_step() {
     for seed in 0..8 {
-        let archive = (seed % 2 == 1).then(|| MemoryArchive { is_writer: true.into(), ..Default::default() });
+        let archive = (seed % 2 == 1).then(|| MemoryArchive { is_writer: true, ..Default::default() });
         let (mut fixture, mut random) = (Fixture::new(archive), SmallRng::seed_from_u64(seed));
         let (mut height, mut success_count) = (1, 0);
         while height < BLOCK_COUNT {
