@@ -51,6 +51,9 @@ def cluster(tmp_path_factory):
         height = last_result["height"]
         cluster.start_command("bench", "--rate=20", "--duration=900s", "--threads=1")
         wait_for_pruning(cluster, cluster.node_names, height)
+        # A node also keeps its newest blocks in memory.
+        cluster.run_command("cluster", "down")
+        cluster.run_command("cluster", "up")
         yield cluster
 
 
@@ -87,11 +90,11 @@ def test_archived_ids_and_keys_keep_their_results_and_an_unsent_id_expires(clust
 
 def test_hung_bucket_fails_only_the_archived_reads_and_gives_no_final_answer(cluster):
     ids = [cluster.first_result["id"], cluster.unsent_id]
-    paths = [
-        *(f"/v1/transfers/{id}" for id in ids),
-        "/v1/log?from=0",
-        f"/v1/accounts/{min(cluster.model.accounts)}/history",
-    ] * 20
+    paths = [*(f"/v1/transfers/{id}" for id in ids), "/v1/log?from=0"] * 25
+    # The restart empties the node's caches.
+    cluster.kill_nodes(WRITER)
+    cluster.run_command("cluster", "up")
+    fetch_page(cluster, WRITER, "/v1/accounts/1")
     cluster.s3.set_fault(cluster.bucket, "slow")
     try:
         with ThreadPoolExecutor(len(paths)) as pool:

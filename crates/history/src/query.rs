@@ -156,10 +156,13 @@ impl<'a> AccountReader<'a> {
     fn sum_changes_from(&self, position: u64) -> Result<Change> {
         let (parts, search) = (self.divide_positions(position..self.head.get_end_position()), self.search);
         let mut sum = Change::default();
-        for (positions, change) in iter_run_reads(&parts, |run, positions| search.sum_changes(run, positions)) {
+        for (positions, change) in iter_run_reads(&parts, |run, positions| search.sum_changes(run, positions))
+        {
             sum = match change {
                 Some(change) => sum + change?,
-                None => self.scan_postings(positions.clone())?.iter().fold(sum, |sum, it| sum + it.get_change()),
+                None => {
+                    self.scan_postings(positions.clone())?.iter().fold(sum, |sum, it| sum + it.get_change())
+                }
             };
         }
         Ok(sum)
@@ -170,7 +173,8 @@ impl<'a> AccountReader<'a> {
         if order == HistoryOrder::Descending {
             parts.reverse();
         }
-        let first_reads = iter_run_reads(&parts, |run, positions| search.read_postings(run, positions, order));
+        let first_reads =
+            iter_run_reads(&parts, |run, positions| search.read_postings(run, positions, order));
         for ((positions, first_read), (_, run)) in first_reads.zip(&parts) {
             let scan_postings = || self.scan_postings(positions.clone()).map(|postings| (postings, 0..0));
             let (mut postings, mut remaining) = first_read.unwrap_or_else(scan_postings)?;
@@ -201,13 +205,17 @@ fn iter_run_reads<'a, T: Send>(
     let (mut results, mut batch_size) = (VecDeque::new(), 1);
     std::iter::from_fn(move || {
         let read_part = |(positions, run): &(Range<u64>, Option<&Run>)| run.map(|run| read(run, positions));
-        let count = parts.iter().take(batch_size).take_while(|(_, run)| run.is_some_and(Run::is_archived)).count();
+        let count =
+            parts.iter().take(batch_size).take_while(|(_, run)| run.is_some_and(Run::is_archived)).count();
         if results.is_empty() && count > 0 {
             batch_size = MAX_BATCH_RUNS.min(4 * batch_size);
             std::thread::scope(|scope| {
-                let threads = Vec::from_iter(parts[1..count].iter().map(|part| scope.spawn(|| read_part(part))));
+                let threads =
+                    Vec::from_iter(parts[1..count].iter().map(|part| scope.spawn(|| read_part(part))));
                 results.push_back(read_part(&parts[0]));
-                results.extend(threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")));
+                results.extend(
+                    threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")),
+                );
             });
         }
         let part = parts.split_off_first()?;

@@ -314,14 +314,20 @@ impl RunSearch<'_> {
 
     /// Returns the postings of the page at the end of `positions` where `order` begins, ascending, and the positions that may
     /// have further ones.
-    pub fn read_postings(&self, run: &Run, positions: &Range<u64>, order: HistoryOrder) -> Result<(Vec<Posting>, Range<u64>)> {
+    pub fn read_postings(
+        &self,
+        run: &Run,
+        positions: &Range<u64>,
+        order: HistoryOrder,
+    ) -> Result<(Vec<Posting>, Range<u64>)> {
         let is_ascending = order == HistoryOrder::Ascending;
         let mut page = self.read_page(run, if is_ascending { positions.start + 1 } else { positions.end })?;
         let remaining = if is_ascending {
             page.next_position.unwrap_or(positions.end)..positions.end
         } else {
             let first_position = page.postings.first().map(Posting::get_position);
-            positions.start..first_position.filter(|it| page.may_follow_postings && *it < positions.end).unwrap_or(0)
+            positions.start
+                ..first_position.filter(|it| page.may_follow_postings && *it < positions.end).unwrap_or(0)
         };
         page.postings.retain(|posting| positions.contains(&posting.get_position()));
         Ok((page.postings, remaining))

@@ -19,6 +19,8 @@ use crate::shared::Shared;
 
 const DIRECTORY_NAME: &str = "history";
 const IDLE_DELAY: Duration = Duration::from_millis(100);
+/// Each query scans the entries that are not indexed yet, and observers answer most of them.
+const OBSERVER_IDLE_DELAY: Duration = Duration::from_millis(20);
 /// Above this rate a verifier's processor time sets the latency of payments.
 const MAX_INDEXED_ENTRIES_PER_SECOND: f64 = 100_000.0;
 /// Blocks become final in bursts, so a shorter window would sometimes see none.
@@ -42,9 +44,10 @@ pub fn start_history(
     let index = Arc::new(read_local_log(shared, |log| HistoryIndex::open(log, &directory, config))?);
     let (indexer, merger) = (index.clone(), index.clone());
     shared.spawn_thread("history", move |shared| {
+        let idle_delay = if shared.replica.role == Role::Observer { OBSERVER_IDLE_DELAY } else { IDLE_DELAY };
         let read_position = || shared.replica.chain.get_head().get_end_position();
         let mut meter = GrowthMeter::new(read_position(), Instant::now());
-        repeat_step(shared, "indexing the account history", IDLE_DELAY, || {
+        repeat_step(shared, "indexing the account history", idle_delay, || {
             let must_wait = shared.replica.role == Role::Verifier
                 && meter.record_position(read_position(), Instant::now());
             read_local_log(shared, |log| {

@@ -13,8 +13,7 @@ const PRUNED_HEIGHT: u64 = 500;
 /// Returns a node that has pruned two whole runs, and whose archive has `runs` before.
 fn create_node(is_writer: bool, source: Option<&Fixture>) -> Fixture {
     let runs = source.map(|source| get_archive(source).runs.lock().clone()).unwrap_or_default().into();
-    let fixture =
-        Fixture::new_indexed(Some(MemoryArchive { runs, is_writer, ..Default::default() }));
+    let fixture = Fixture::new_indexed(Some(MemoryArchive { runs, is_writer, ..Default::default() }));
     fixture.log.pruned_height.set(PRUNED_HEIGHT);
     fixture
 }

@@ -246,7 +246,9 @@ impl FinalLog for MemoryLog {
 
 impl MemoryArchive {
     fn check_availability(&self) -> Result<()> {
-        (!self.is_down.load(Relaxed)).then_some(()).ok_or_else(|| HistoryError::Log("the archive is down".into()))
+        (!self.is_down.load(Relaxed))
+            .then_some(())
+            .ok_or_else(|| HistoryError::Log("the archive is down".into()))
     }
 }
 
