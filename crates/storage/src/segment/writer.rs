@@ -151,7 +151,8 @@ impl SegmentBuilder {
         // A receipt is mostly its linking headers. At this distance the certificates add less than a quarter to their space.
         let max_block_count = 16 + 2 * certificate.get_signatures().len() as u64;
         if std::mem::take(&mut self.is_object_uncertified)
-            || header.height - self.last_certified.height >= max_block_count || is_certificate_due(header, &self.last_certified)
+            || header.height - self.last_certified.height >= max_block_count
+            || is_certificate_due(header, &self.last_certified)
         {
             self.certificates.push(certificate);
             (self.last_certified, self.skipped_certificate) = (*header, None);
