@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from local_cluster import LocalCluster, make_transfer
-from retention_settings import format_retention
+from retention_settings import format_archives, format_retention
 from stored_imports import (
     EMPLOYEE,
     ISSUER,
@@ -119,7 +119,8 @@ def test_import_refuses_while_the_only_node_that_keeps_the_old_blocks_downloads_
     cluster.commit_transfers()
     settings = {name: f'archive_directory = "archive/{name}"\n{RETENTION_SETTINGS}' for name in OTHER_NODE_NAMES}
     # The rate stands in for a log of terabytes.
-    cluster.restart_with_settings(settings | {OBSERVER: "tuning.backfill_bytes_per_second = 200000\n"})
+    settings[OBSERVER] = format_archives(["archive/verifier-0"]) + "tuning.backfill_bytes_per_second = 200000\n"
+    cluster.restart_with_settings(settings)
     cluster.wait_for_pruning(OTHER_NODE_NAMES, max(cluster.commit_transfers(40) for _ in range(600)))
     cluster.run_command("cluster", "stop", OBSERVER)
     shutil.rmtree(cluster.get_data_directory(OBSERVER))
