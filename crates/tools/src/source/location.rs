@@ -29,7 +29,7 @@ impl LocationArgument {
 pub enum LogFormat {
     /// A data directory, or an archive or a backup of release 0.3.0 or earlier.
     Segments(PathBuf),
-    Objects(Archive),
+    Objects(Box<Archive>),
 }
 
 impl LogFormat {
@@ -43,7 +43,7 @@ impl LogFormat {
             }
         }
         let open_archive = if skips_damage { Archive::open_damaged } else { Archive::open };
-        open_archive(connect_store(location)?, cluster_id).map(Self::Objects)
+        open_archive(connect_store(location)?, cluster_id).map(|archive| Self::Objects(archive.into()))
     }
 }
 

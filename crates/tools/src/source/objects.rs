@@ -29,8 +29,8 @@ pub struct ObjectAccess {
 
 impl ObjectAccess {
     /// The connection stays open until the process ends.
-    pub fn open(archive: Archive, known_epochs: &EpochChain) -> Result<Self> {
-        let archive = &*Box::leak(Box::new(archive));
+    pub fn open(archive: Box<Archive>, known_epochs: &EpochChain) -> Result<Self> {
+        let archive = &*Box::leak(archive);
         let reader = ArchiveReader::open(archive, known_epochs)?;
         Ok(Self { archive, heights: reader.read_expected_heights()?, reader })
     }
