@@ -101,11 +101,8 @@ impl Restore<'_> {
         let Some(state) = state else { return Ok(()) };
         let mut writer = snapshots.begin(state.finality.header, state.manifest.clone())?;
         for indexes in state.manifest.list_chunk_indexes().chunks(CHUNK_BATCH_LENGTH) {
-            let chunks =
-                map_concurrently(indexes, |index| state.read_chunk(*index).map(|chunk| chunk.encode()));
-            for (index, bytes) in indexes.iter().zip(chunks) {
-                writer.add_verified_chunk(*index, &bytes?)?;
-            }
+            let chunks = map_concurrently(indexes, |index| Ok((*index, state.read_chunk(*index)?.encode())));
+            writer.add_verified_chunks(&chunks.into_iter().collect::<Result<Vec<_>>>()?)?;
         }
         Ok(writer.commit()?)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_ledger::{Ledger, LedgerConfig, PreparedChunk, StateBuilder, map_in_pool};
 use attestlog_replica::{attach_snapshot_runs, convert_stored_run};
-use attestlog_storage::{Snapshot, SnapshotWriter, StorageError};
+use attestlog_storage::{Snapshot, SnapshotWriter};
 use attestlog_types::NodeIndex;
 use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::wire::CatchUpProgress;
@@ -138,8 +138,8 @@ impl StateAssembly {
             chunks.map(|chunk| chunk.is_some_and(|chunk| builder.add_prepared_chunk(chunk).is_ok())).collect()
         };
         let (written, verdicts) = match &config.thread_pool {
-            Some(pool) => pool.join(|| write_chunks(writer, &unwritten), add_chunks),
-            None => (write_chunks(writer, &unwritten), add_chunks()),
+            Some(pool) => pool.join(|| writer.add_verified_chunks(&unwritten), add_chunks),
+            None => (writer.add_verified_chunks(&unwritten), add_chunks()),
         };
         for ((peer, index, bytes), is_valid) in received.into_iter().zip(verdicts) {
             if is_valid {
@@ -179,7 +179,7 @@ impl StateAssembly {
 
     /// Commits the snapshot and returns the ledger, whose id window is empty.
     pub fn finish_state(mut self, resources: &Resources) -> Result<(Box<Target>, Box<Ledger>), CatchUpError> {
-        write_chunks(&mut self.writer, &self.unwritten_chunks)?;
+        self.writer.add_verified_chunks(&self.unwritten_chunks)?;
         let ledger = Box::new(self.builder.finish(self.target.header)?);
         // These came from this node's memory or disk.
         for indexes in self.writer.list_missing_chunks().chunks(CHUNKS_IN_FLIGHT) {
@@ -188,7 +188,7 @@ impl StateAssembly {
             };
             let chunks =
                 map_in_pool(resources.ledger_config.thread_pool.as_deref(), indexes.to_vec(), encode_chunk);
-            write_chunks(&mut self.writer, &chunks.into_iter().collect::<Result<Vec<_>, _>>()?)?;
+            self.writer.add_verified_chunks(&chunks.into_iter().collect::<Result<Vec<_>, _>>()?)?;
         }
         self.writer.commit()?;
         attach_snapshot_runs(&ledger, &resources.snapshots, self.target.header.height);
@@ -198,10 +198,6 @@ impl StateAssembly {
     pub fn into_memory(self) -> StateMemory {
         StateMemory::Builder(self.builder)
     }
-}
-
-fn write_chunks(writer: &mut SnapshotWriter, chunks: &[(u32, Bytes)]) -> Result<(), StorageError> {
-    chunks.iter().try_for_each(|(index, bytes)| writer.add_verified_chunk(*index, bytes))
 }
 
 fn copy_matching_chunks(snapshot: &Snapshot, builder: &mut StateBuilder, config: &LedgerConfig) {

@@ -12,6 +12,8 @@ use crate::{Replica, attach_snapshot_runs};
 const BLOCK_COST: u64 = 50;
 /// A snapshot begins at this share of the interval, and has the remainder to end in.
 const START_SHARE: f64 = 2.0 / 3.0;
+/// The chunks of one step behind schedule, about 4 MB. On schedule a step takes one, so that a vote waits for little.
+const URGENT_STEP_CHUNK_COUNT: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotStep {
@@ -51,10 +53,11 @@ impl Snapshotter {
         Self { replica, store, interval_entries, base, partial: None, scrub_step_count: 0 }
     }
 
-    /// Does about a millisecond of work. After an error the partial snapshot is dropped and begun again.
+    /// Does about a millisecond of work, or ten behind schedule. After an error the partial snapshot is dropped and begun again.
     pub fn run_step(&mut self) -> Result<SnapshotStep, StorageError> {
+        let chunk_count = if self.is_behind_schedule() { URGENT_STEP_CHUNK_COUNT } else { 1 };
         if let Some(partial) = self.partial.take() {
-            return self.continue_snapshot(partial);
+            return self.continue_snapshot(partial, chunk_count);
         }
         if self.is_due() {
             // State sync writes snapshots too, so the store can hold a newer one than `base`.
@@ -113,9 +116,13 @@ impl Snapshotter {
         Ok(Some(PartialSnapshot { pin, writer, chunk_count: remaining_chunks.len(), remaining_chunks }))
     }
 
-    fn continue_snapshot(&mut self, mut partial: PartialSnapshot) -> Result<SnapshotStep, StorageError> {
+    fn continue_snapshot(
+        &mut self,
+        mut partial: PartialSnapshot,
+        chunk_count: usize,
+    ) -> Result<SnapshotStep, StorageError> {
         let header = *partial.pin.get_header();
-        let Some(index) = partial.remaining_chunks.next() else {
+        if partial.remaining_chunks.len() == 0 {
             let written_bytes = partial.writer.count_written_bytes();
             partial.writer.commit()?;
             self.base = header;
@@ -123,13 +130,17 @@ impl Snapshotter {
                 attach_snapshot_runs(ledger, &self.store, header.height);
             }
             return Ok(SnapshotStep::Committed { height: header.height, written_bytes });
+        }
+        let encode_chunk = |index| {
+            let (_, chunk) =
+                self.replica.read_ledger(|ledger, _| ledger.read_chunk(header.height, index)).ok()?;
+            Some((index, chunk.encode()))
         };
-        // The read fails if state sync has replaced the ledger, and then it wrote a newer snapshot.
-        let Ok((_, chunk)) = self.replica.read_ledger(|ledger, _| ledger.read_chunk(header.height, index))
-        else {
-            return Ok(SnapshotStep::Idle);
-        };
-        partial.writer.add_verified_chunk(index, &chunk.encode())?;
+        let chunks: Option<Vec<_>> =
+            partial.remaining_chunks.by_ref().take(chunk_count).map(encode_chunk).collect();
+        // A read fails if state sync has replaced the ledger, and then it wrote a newer snapshot.
+        let Some(chunks) = chunks else { return Ok(SnapshotStep::Idle) };
+        partial.writer.add_verified_chunks(&chunks)?;
         self.partial = Some(partial);
         Ok(SnapshotStep::InProgress)
     }

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
+
 use super::footer::{ChunkLocation, PackId};
 use crate::container::Section;
 use crate::error::{Result, StorageError};
@@ -62,9 +64,12 @@ impl PackRegistry {
 /// Appends whole pages, so a torn write cannot reach a chunk of a committed snapshot.
 pub(super) struct PackWriter {
     pub pack: PackId,
+    /// It counts the buffered chunks.
     pub length: u64,
     file: NamedFile,
-    buffer: AlignedBuffer,
+    buffered_chunks: Vec<Bytes>,
+    pages: AlignedBuffer,
+    written_length: u64,
     synced_length: u64,
 }
 
@@ -73,25 +78,39 @@ impl PackWriter {
     pub fn open(directory: &Directory, pack: PackId, mode: OpenMode) -> Result<Self> {
         let file = directory.open_file(&format_pack_name(pack), mode)?;
         let length = file.get_length()?.next_multiple_of(PAGE_BYTES as u64);
-        Ok(Self { pack, length, file, buffer: AlignedBuffer::default(), synced_length: length })
+        let (buffered_chunks, pages) = Default::default();
+        Ok(Self { pack, length, file, buffered_chunks, pages, written_length: length, synced_length: length })
     }
 
-    /// The chunk is readable at once, and durable after `sync`.
-    pub fn append_chunk(&mut self, bytes: &[u8]) -> Result<ChunkLocation> {
+    /// The chunk is readable after `flush`, and durable after `sync`.
+    pub fn append_chunk(&mut self, bytes: &Bytes) -> Result<ChunkLocation> {
         let section = Section::new(self.length, bytes);
-        // One write, since the latency of each bounds the rate of a snapshot on a busy disk.
-        let pages = self.buffer.get_slice(bytes.len().next_multiple_of(PAGE_BYTES));
-        pages[..bytes.len()].copy_from_slice(bytes);
-        pages[bytes.len()..].fill(0);
-        self.file.write_at(pages, self.length)?;
-        self.length += pages.len() as u64;
+        self.buffered_chunks.push(bytes.clone());
+        self.length += bytes.len().next_multiple_of(PAGE_BYTES) as u64;
         if self.length >= self.synced_length + SYNC_INTERVAL_BYTES {
             self.sync()?;
         }
         Ok(ChunkLocation { pack: self.pack, section })
     }
 
+    /// Writes the buffered chunks in one call, because the latency of each call bounds the rate on a busy disk.
+    pub fn flush(&mut self) -> Result<()> {
+        if self.buffered_chunks.is_empty() {
+            return Ok(());
+        }
+        let (pages, mut offset) = (self.pages.get_slice((self.length - self.written_length) as usize), 0);
+        for bytes in self.buffered_chunks.drain(..) {
+            let padded_length = bytes.len().next_multiple_of(PAGE_BYTES);
+            let (content, padding) = pages[offset..][..padded_length].split_at_mut(bytes.len());
+            content.copy_from_slice(&bytes);
+            padding.fill(0);
+            offset += padded_length;
+        }
+        self.file.write_at(pages, std::mem::replace(&mut self.written_length, self.length))
+    }
+
     pub fn sync(&mut self) -> Result<()> {
+        self.flush()?;
         self.file.sync_data()?;
         self.synced_length = self.length;
         Ok(())

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::Header;
 use attestlog_types::state::{StateChunk, StateManifest};
+use bytes::Bytes;
 
 use super::footer::{PackId, SnapshotFooter};
 use super::packs::{PackWriter, StoredChunk, format_pack_name, list_packs};
@@ -18,7 +19,7 @@ const KEY_PACK_COUNT: u64 = 8;
 const MIN_KEY_PACK_BYTES: u64 = 16 << 20;
 const TYPICAL_RUN_BYTES: u64 = 512 << 10;
 
-/// Writes each chunk through to the disk, so the caller sets the pace by pausing between chunks.
+/// Each call writes through to the disk, so the caller sets the pace by pausing between calls.
 /// Dropping the writer discards the snapshot.
 pub struct SnapshotWriter {
     store: SnapshotStore,
@@ -97,19 +98,24 @@ impl SnapshotWriter {
             let message = format!("chunk {} does not match the state of height {height}", chunk.index);
             return Err(StorageError::InvalidArgument(message));
         }
-        self.add_verified_chunk(chunk.index, &chunk.encode())
+        self.add_verified_chunks(&[(chunk.index, chunk.encode())])
     }
 
-    /// Like `add_chunk`, for an encoding that the caller has decoded and checked against the manifest.
-    pub fn add_verified_chunk(&mut self, index: u32, bytes: &[u8]) -> Result<()> {
+    /// Like `add_chunk`, for indexes and encodings that the caller has checked against the manifest.
+    pub fn add_verified_chunks(&mut self, chunks: &[(u32, Bytes)]) -> Result<()> {
         self.check_not_failed()?;
-        if !self.written_indexes.contains(&index) {
-            let location = self.open_pack(index).and_then(|pack| pack.append_chunk(bytes));
-            self.has_failed = location.is_err();
-            self.footer.chunks.insert(index, location?);
-            self.written_indexes.insert(index);
+        self.write_chunks(chunks).inspect_err(|_| self.has_failed = true)
+    }
+
+    fn write_chunks(&mut self, chunks: &[(u32, Bytes)]) -> Result<()> {
+        for (index, bytes) in chunks {
+            if !self.written_indexes.contains(index) {
+                let location = self.open_pack(*index)?.append_chunk(bytes)?;
+                self.footer.chunks.insert(*index, location);
+                self.written_indexes.insert(*index);
+            }
         }
-        Ok(())
+        self.table_pack.iter_mut().chain(&mut self.key_pack).try_for_each(PackWriter::flush)
     }
 
     /// Returns the pack that takes the chunk `index`.

@@ -42,8 +42,8 @@ impl State {
         let header = Header { state_root: self.manifest.compute_state_root(), ..get_header(height) };
         let mut writer = store.snapshots.begin(header, self.manifest.clone())?;
         let indexes = writer.list_missing_chunks();
-        let mut chunks = self.chunks.iter().filter(|chunk| indexes.contains(&chunk.index));
-        chunks.try_for_each(|chunk| writer.add_chunk(chunk))?;
+        let chunks = self.chunks.iter().filter(|chunk| indexes.contains(&chunk.index));
+        writer.add_verified_chunks(&Vec::from_iter(chunks.map(|chunk| (chunk.index, chunk.encode()))))?;
         writer.commit().map(|()| indexes)
     }
 
