@@ -29,3 +29,7 @@ payments wrote 1.7 million entries in 5 s. The origin now refuses them before th
 | An envelope with other groups too | Returned once with flags. The client splits it, or resends it unchanged, and it then passes. | Refusing it for good would refuse the bound keys in an envelope that was signed elsewhere. |
 | When the client answers | Once every connected sequencer has refused | After one refusal, a liar could fail any keyed payment. After the timeout, refused payments would fill a gateway's capacity. |
 | Keys expire from a full queue | Whole envelopes pass, and their excess is repaid from later blocks' free keys | Passing everything while one key is free would log most of the traffic. Passing only envelopes that fit would leave the capacity just short of full, so that no status names it. |
+
+With `max_keys` full, `bench --rate 10000 --duration 4s --unlinked --keys` on two sequencers had 40,001 payments refused, and the log grew by 126 entries, the number that `bench` signed beside them.
+
+The client packages take no gateway's word, and had relied on the logged rejection, so they waited for their timeout. They now end the call once every gateway names the cause. Packages of 0.3.0 still wait.
