@@ -15,6 +15,7 @@ Each series had new virtual machines. Their processors were Zen 3 (no AVX-512), 
 6. Why is p99 over 1 s while a third of the stake is down, and 5 s after its restart? What do a pause, a partition and the loss of a site cost? One machine has no relays by site,
    and too few cores for 31 verifiers at this rate. What does a verifier spend its processor time on, under this load and in overload?
 7. Which changes to windows, reports and the client's linger help while the quorum needs a slow verifier, and after a surge? The simulator has no shared connections. What do returning nodes still cost?
+8. With long terms and the changes for faults: does each row of the requirements hold, also for 10 minutes, and how does it compare with the release?
 
 ## The steps
 
