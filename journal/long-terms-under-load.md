@@ -21,3 +21,9 @@ fence, or two as an amnesiac. The cycle now takes a quorum's requests, as at the
 
 What this gives up: a liar that is slow only towards some of the verifiers keeps its 40 s, where a third of the stake could end it after 2.5 s. So does one that ignores the requests of a cluster's start.
 Neither touches the 5 s bound, which rests on reports and short terms.
+
+## A leader did not measure its round
+
+The change moved the simulator's random numbers, and `standby_that_grants_credit_and_drops_everything_is_avoided` failed: its leader yielded, in a network with 4 ms of jitter and
+equal machines. It did so in 7 of 20 seeds. Only a received proposal was timed, so a cluster's first leader took a round to be 0 and a handover to be 7 ms, and later leaders kept the round from
+before their term. The first guess, that a stall just above a round should cost less, made it 12 of 20. A leader now times its own blocks, and none of the 20 yields.

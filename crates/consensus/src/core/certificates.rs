@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use attestlog_types::{Certificate, NodeIndex, Phase, Role};
 
+use super::term::get_age_us;
 use super::{Context, Core, ProtocolState};
 use crate::handover::get_view_block;
 use crate::rules::Rank;
@@ -190,7 +191,12 @@ impl Core {
                     self.protocol.record_finality_progress(&self.context, lock.view);
                 }
                 let now_us = self.context.clock.get_now_us();
-                if let Some(latency_us) = self.overdue.record_finality(lock.block.height, now_us) {
+                // A leader receives no proposals to time.
+                let own_node = self.protocol.tree.get_node(lock.block).filter(|node| node.is_built_locally);
+                let own_latency_us = own_node.map(|node| get_age_us(&node.block, self.context.clock.now));
+                if let Some(latency_us) =
+                    self.overdue.record_finality(lock.block.height, now_us).or(own_latency_us)
+                {
                     self.yielding.record_finality_latency(latency_us, now_us);
                 }
             }

@@ -61,3 +61,15 @@ fn slow_standby_is_avoided() {
 fn leader_that_no_submitter_reaches_is_reached_through_standbys() {
     require_bounds(create_setup(), |simulation| simulation.cut_off_from_submitters(LEADER), 150);
 }
+
+/// The tests above need one leader throughout.
+#[test]
+fn first_leader_does_not_yield_for_the_jitter_of_the_network() {
+    for seed in 1..=4 {
+        let mut simulation = Simulation::new(Setup { seed, ..create_setup() });
+        simulation.run_for(2 * SECOND).unwrap();
+        let view = simulation.get_status(0).unwrap().view;
+        simulation.run_for(20 * SECOND).unwrap();
+        assert_eq!(simulation.get_status(0).unwrap().view, view, "seed {seed}");
+    }
+}
