@@ -43,3 +43,12 @@ In a cluster whose verifiers discard, nothing counts the other copies. The only 
 ## Epochs
 
 The handover check is deleted. The ledger already requires that more than half of the new stake holds the retained log, and a member now counts unarchived and disputed blocks as missing, whatever their age.
+
+## What the process tests found
+
+| Test | Finding | Change |
+| --- | --- | --- |
+| `storage/empty_archive_backfill_fills_disk`, limit 42 MiB | The pause of a backfill of expired blocks was a polled flag, and the segments reached 79 MiB. Checked after each import, they reached 57, since two segments of 20 MiB are always in passage. | The limit is checked at once, and expired blocks are imported 6 MiB at a time. |
+| `tests/test_archive_faults.py`, seed 1 | A pass listed the archive twice and then read back two objects. With an object a second, a restored node never drained its backlog, and stopped pruning. | A batch is limited in bytes, up to 32 objects. |
+
+The simulator's nodes only discard. Archives in the gate are covered by `crates/catchup/tests/catch_up/history_gate.rs` and by real processes.

@@ -4,10 +4,12 @@ import json
 import shutil
 import signal
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 from local_cluster import SMALL_CLUSTER_OPTIONS, make_transfer, start_cluster
 from proof_checks import look_up_receipt, renew_documents
+from retention_settings import format_retention
 from test_history_gate import OPTIONS, SHORT_ID_WINDOW, lose_first_blocks
 from test_tools_import_batches import Payroll
 from test_tools_sink import RunningSink
@@ -32,6 +34,23 @@ def pruned_cluster(tmp_path_factory, request):
         lose_first_blocks(cluster, height, keep_retention=request.param)
         cluster.run_command("cluster", "up")
         yield cluster
+
+
+@contextmanager
+def suspend_pruning(cluster):
+    """Otherwise slow commands outlast the retention of the test's own payment."""
+
+    def replace_retention(old_age, new_age):
+        cluster.run_command("cluster", "down")
+        for path in cluster.directory.glob("nodes/*/node.toml"):
+            path.write_text(path.read_text().replace(format_retention(old_age), format_retention(new_age)))
+        cluster.run_command("cluster", "up")
+
+    replace_retention("1s", "1h")
+    try:
+        yield
+    finally:
+        replace_retention("1h", "1s")
 
 
 def commit_payment(cluster, name=NODE):
@@ -124,15 +143,13 @@ def test_sink_stops_on_a_pruned_log_and_can_start_later(pruned_cluster, postgres
         cluster.run_command("sink", "--database", postgres_server.url, f"--table=t_{start}", "--from", start, "--once")
         return [int(row) for row in postgres_server.run_query(f"SELECT position FROM t_{start} ORDER BY 1")]
 
-    assert copy_positions("now") == copy_positions("now") == []
-    position = cluster.submit_transfers(make_transfer(1, 2, 1))[0]["position"]
-    assert copy_positions("now") == copy_positions(position) == [position]
-    # Retention may prune another segment between two commands. Otherwise all three start at the same position.
-    first_position = read_oldest_position()
-    positions = copy_positions("oldest")
-    assert first_position <= positions[0] <= read_oldest_position()
-    assert positions == list(range(positions[0], position + 1))
-    assert "retention has pruned" in cluster.run_failing_command("feed", "--from", first_position - 1)
+    with suspend_pruning(cluster):
+        assert copy_positions("now") == copy_positions("now") == []
+        position = cluster.submit_transfers(make_transfer(1, 2, 1))[0]["position"]
+        assert copy_positions("now") == copy_positions(position) == [position]
+        first_position = read_oldest_position()
+        assert copy_positions("oldest") == list(range(first_position, position + 1))
+        assert "retention has pruned" in cluster.run_failing_command("feed", "--from", first_position - 1)
 
 
 @pytest.mark.parametrize("pruned_cluster", [True], ids=["retention"], indirect=True)
