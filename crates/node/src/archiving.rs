@@ -36,7 +36,8 @@ pub struct Archiving {
 impl Archiving {
     /// Fails only on invalid settings.
     pub fn new(config: &NodeConfig, data_directory: &Path) -> Result<Self> {
-        let thread_count = (get_worker_thread_count(config.worker_threads) / 2).min(MAX_POOL_THREADS);
+        // Two archives then leave half of the cores to payments.
+        let thread_count = (get_worker_thread_count(config.worker_threads) / 4).min(MAX_POOL_THREADS);
         let variables = std::env::vars_os()
             .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let settings = ArchiveSettings {
