@@ -33,7 +33,7 @@ MEASUREMENTS
 
 ## Open
 
-- All buckets of a node share one endpoint and one set of credentials.
+- Only SeaweedFS on loopback was run. Regions, Object Lock and virtual hosts follow the documentation and the source of `object_store`.
 - Snapshots are neither scrubbed nor copied to a new archive. It gets the states from then on.
 - A wiped node's gate rests on names. It cannot tell an archive of another log with the same genesis and keys until the two overlap.
 - If a recovery's base lies inside an object, a writer writes the surviving part again from its log. It holds that part unless its retention is shorter than that of the writer that ended the object.

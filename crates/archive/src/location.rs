@@ -1,5 +1,6 @@
 //! Where an archive is, and the `object_store` client for it.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -78,15 +79,21 @@ pub(crate) fn create_s3_client(
     let mut builder = AmazonS3Builder::new()
         .with_client_options(ClientOptions::new().with_timeout(REQUEST_TIMEOUT))
         .with_retry(RetryConfig { max_retries: MAX_RETRIES, ..RetryConfig::default() });
-    for (name, value) in
-        variables.into_iter().filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty())
-    {
-        if let Ok(key) = name.to_ascii_lowercase().parse() {
-            builder = builder.with_config(key, value);
-        }
+    for (key, value) in select_options(bucket, variables) {
+        builder = builder.with_config(key, value);
     }
     check_credential_source(&builder)?;
     if let Some(endpoint) = builder.get_config_value(&S3Endpoint).or(builder.get_config_value(&Endpoint)) {
+        // The client then takes the endpoint for the bucket, whatever the location names.
+        let style =
+            builder.get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest).unwrap_or_default();
+        let is_path_style = ["", "0", "false", "off", "no", "n"].contains(&&*style.to_ascii_lowercase());
+        if !is_path_style && !endpoint.contains(&format!("://{bucket}.")) {
+            return Err(ArchiveError::InvalidSettings(format!(
+                "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, the host of AWS_ENDPOINT_URL{} must begin with the bucket {bucket}",
+                format_variable_suffix(bucket)
+            )));
+        }
         match reqwest::Url::parse(&endpoint).as_ref().map(reqwest::Url::scheme) {
             Ok("https") => {}
             Ok("http") => builder = builder.with_config(Client(ClientConfigKey::AllowHttp), "true"),
@@ -102,6 +109,34 @@ pub(crate) fn create_s3_client(
     let client = (builder.with_bucket_name(bucket).build())
         .map_err(|error| ArchiveError::InvalidSettings(format!("an AWS_* variable is invalid: {error}")))?;
     Ok(Arc::new(PrefixStore::new(client, prefix.clone())))
+}
+
+fn format_variable_suffix(bucket: &str) -> String {
+    format!("__{}", bucket.to_ascii_uppercase().replace(['.', '-'], "_"))
+}
+
+/// `AWS_NAME__BUCKET` overrides `AWS_NAME`, since two archives mostly differ in region or provider. An empty value unsets.
+fn select_options(
+    bucket: &str,
+    variables: impl IntoIterator<Item = (String, String)>,
+) -> HashMap<AmazonS3ConfigKey, String> {
+    use AmazonS3ConfigKey::{AccessKeyId, Checksum, Endpoint, S3Endpoint, Token};
+    // A bucket with Object Lock refuses every write without a checksum.
+    let (mut shared, mut own) = (HashMap::from([(Checksum, "sha256".to_owned())]), HashMap::new());
+    let suffix = format_variable_suffix(bucket);
+    for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
+        let (options, name) =
+            name.strip_suffix(&suffix).map_or((&mut shared, &*name), |name| (&mut own, name));
+        options.extend(name.to_ascii_lowercase().parse().ok().map(|key| (key, value)));
+    }
+    for (own_key, shared_key) in [(AccessKeyId, Token), (Endpoint, S3Endpoint)] {
+        if own.contains_key(&own_key) {
+            shared.remove(&shared_key);
+        }
+    }
+    shared.extend(own);
+    shared.retain(|_, value| !value.is_empty());
+    shared
 }
 
 /// Without any of these, `object_store` would ask the instance metadata service for credentials.
@@ -122,4 +157,38 @@ fn check_credential_source(builder: &AmazonS3Builder) -> Result<()> {
          AWS_ROLE_ARN, or AWS_METADATA_ENDPOINT for the role of an instance"
             .into(),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_variables(text: &str) -> Vec<(String, String)> {
+        let pairs = text.split_whitespace().filter_map(|pair| pair.split_once('='));
+        pairs.map(|(name, value)| (name.into(), value.into())).collect()
+    }
+
+    #[test]
+    fn variables_of_a_bucket_override_the_shared_ones_for_it_alone() {
+        use AmazonS3ConfigKey::{AccessKeyId, Region, Token};
+        let variables = parse_variables(
+            "AWS_REGION__LOG_WEST=west AWS_ACCESS_KEY_ID__LOG_WEST=own AWS_REGION=east AWS_ACCESS_KEY_ID=shared AWS_SESSION_TOKEN=token",
+        );
+        for (bucket, expected) in [("log-west", ["west", "own", ""]), ("west", ["east", "shared", "token"])] {
+            let options = select_options(bucket, variables.clone());
+            assert_eq!(
+                [Region, AccessKeyId, Token].map(|key| options.get(&key).map_or("", String::as_str)),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn endpoint_of_one_virtual_host_serves_no_other_bucket() {
+        let variables = parse_variables(
+            "AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_VIRTUAL_HOSTED_STYLE_REQUEST=true AWS_ENDPOINT_URL=http://east.localhost",
+        );
+        let is_accepted = |bucket| create_s3_client(bucket, &Path::default(), variables.clone()).is_ok();
+        assert_eq!(["east", "west"].map(is_accepted), [true, false]);
+    }
 }

@@ -11,11 +11,11 @@ const MAX_SECTION_COUNT: usize = 16_384;
 /// An object's `content_hash`, and the offset of a section or `None` for the table of contents.
 type SectionKey = (Hash, Option<u64>);
 
-pub(crate) struct SectionCache(Mutex<Cache<SectionKey, Bytes>>);
+pub(crate) struct SectionCache(Box<Mutex<Cache<SectionKey, Bytes>>>);
 
 impl Default for SectionCache {
     fn default() -> Self {
-        Self(Mutex::new(Cache::new(CAPACITY_BYTES, MAX_SECTION_COUNT)))
+        Self(Mutex::new(Cache::new(CAPACITY_BYTES, MAX_SECTION_COUNT)).into())
     }
 }
 

@@ -345,20 +345,22 @@ impl Member {
     }
 
     /// The settings cannot resolve a link, because its volume may hang.
-    fn check_outside_data_directory(&self) -> Result<()> {
-        let (Location::Directory(path), Some(data_directory)) =
-            (&self.location, self.record.directory.ancestors().nth(2))
-        else {
-            return Ok(());
-        };
-        match (path.canonicalize(), data_directory.canonicalize()) {
-            (Ok(path), Ok(data_directory)) if path.starts_with(&data_directory) => {
-                Err(ArchiveError::InvalidSettings(format!(
-                    "it leads to {path:?}, but must lie outside data_directory"
-                )))
+    fn check_resolved_directory(&self, set: &ArchiveSet) -> Result<()> {
+        let Location::Directory(path) = &self.location else { return Ok(()) };
+        let path = path
+            .canonicalize()
+            .map_err(|error| ArchiveError::new_unavailable("open", &self.location, error))?;
+        let data_directory = self.record.directory.ancestors().nth(2).and_then(|it| it.canonicalize().ok());
+        let first =
+            set.resolved_directories.lock().entry(path.clone()).or_insert(self.location.clone()).clone();
+        let problem = match data_directory {
+            Some(data_directory) if path.starts_with(&data_directory) => {
+                "must lie outside data_directory".into()
             }
-            _ => Ok(()),
-        }
+            _ if first != self.location => format!("so does the archive {first}"),
+            _ => return Ok(()),
+        };
+        Err(ArchiveError::InvalidSettings(format!("it leads to {path:?}, but {problem}")))
     }
 
     fn import_old_archive(&self, path: &Path, set: &ArchiveSet, epochs: &EpochChain) -> Result<()> {
@@ -386,7 +388,7 @@ impl Member {
                 .map_err(|error| ArchiveError::new_unavailable("create", &self.location, error))?;
         }
         let store = Store::connect(&self.location, set.settings.variables.clone())?;
-        self.check_outside_data_directory()?;
+        self.check_resolved_directory(set)?;
         drop(call);
         if let (Location::Directory(path), true) = (&self.location, self.is_written) {
             self.import_old_archive(path, set, epochs)?;

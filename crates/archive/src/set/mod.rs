@@ -15,7 +15,7 @@ mod writing;
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +67,8 @@ impl ArchiveSettings {
 pub struct ArchiveSet {
     settings: ArchiveSettings,
     members: Vec<Member>,
+    /// For each directory without links, the location that first led there.
+    resolved_directories: Mutex<BTreeMap<PathBuf, Location>>,
 }
 
 struct Member {
@@ -119,7 +121,11 @@ impl ArchiveSet {
                 state: Mutex::default(),
             })
         };
-        Ok(Self { members: settings.archives.iter().map(create_member).collect::<Result<_>>()?, settings })
+        Ok(Self {
+            members: settings.archives.iter().map(create_member).collect::<Result<_>>()?,
+            settings,
+            resolved_directories: Mutex::default(),
+        })
     }
 
     pub fn is_empty(&self) -> bool {

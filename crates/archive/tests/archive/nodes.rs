@@ -257,3 +257,19 @@ fn link_into_the_data_directory_is_no_archive() {
         (vec![], vec![vec![Unreachable]])
     );
 }
+
+#[test]
+fn two_paths_to_one_directory_are_not_two_archives() {
+    let (log, storages) =
+        (TestLog::new(54).with_blocks(200), [(); 2].map(|()| TestStorage::create_directory()));
+    let [Location::Directory(target), Location::Directory(path)] = storages.each_ref().map(|it| &it.location)
+    else {
+        unreachable!()
+    };
+    std::fs::remove_dir(path).and_then(|()| std::os::unix::fs::symlink(target, path)).unwrap();
+    let mut writer = TestNode::new(&log, 0, &storages.each_ref(), true);
+    assert_eq!(
+        (writer.run_archivers().prunable, writer.list_conditions()),
+        (vec![], vec![vec![], vec![Unreachable]])
+    );
+}
