@@ -20,9 +20,9 @@ pub enum ArchiveError {
 
     #[error(
         "{url} no longer holds its archive; mount its volume, or delete {} to begin a new archive there",
-        record_directory.display()
+        record_path.display()
     )]
-    Vanished { url: String, record_directory: std::path::PathBuf },
+    Vanished { url: String, record_path: std::path::PathBuf },
 
     /// A node has not tried the archive, because of an earlier failure.
     #[error("{0}")]

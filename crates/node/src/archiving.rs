@@ -42,6 +42,7 @@ impl Archiving {
             .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let settings = ArchiveSettings {
             archives: config.list_archives(),
+            archive_directory: config.archive_directory.clone(),
             retention: config.retention,
             limits: create_storage_config(config).object_limits,
             variables: variables.collect(),

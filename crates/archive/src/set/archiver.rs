@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,11 +17,8 @@ use super::{ArchiveSet, Condition, Heights, Member, MemberState, intersect_heigh
 use crate::archive::Archive;
 use crate::catalog::Catalog;
 use crate::error::{ArchiveError, Result};
-use crate::import::import_in_place;
-use crate::location::Location;
 use crate::name::ObjectName;
 use crate::reader::ArchiveReader;
-use crate::store::Store;
 
 /// A block is read back this share of the retention before it expires. That is late, so that the result is still true
 /// when the block is pruned, and leaves time to replace a damaged object.
@@ -342,72 +338,5 @@ impl Member {
             }
         }
         Ok(names)
-    }
-
-    /// The settings cannot resolve a link, because its volume may hang.
-    fn check_resolved_directory(&self, set: &ArchiveSet) -> Result<()> {
-        let Location::Directory(path) = &self.location else { return Ok(()) };
-        let path = path
-            .canonicalize()
-            .map_err(|error| ArchiveError::new_unavailable("open", &self.location, error))?;
-        let data_directory = self.record.directory.ancestors().nth(2).and_then(|it| it.canonicalize().ok());
-        let first =
-            set.resolved_directories.lock().entry(path.clone()).or_insert(self.location.clone()).clone();
-        let problem = match data_directory {
-            Some(data_directory) if path.starts_with(&data_directory) => {
-                "must lie outside data_directory".into()
-            }
-            _ if first != self.location => format!("so does the archive {first}"),
-            _ => return Ok(()),
-        };
-        Err(ArchiveError::InvalidSettings(format!("it leads to {path:?}, but {problem}")))
-    }
-
-    fn import_old_archive(&self, path: &Path, set: &ArchiveSet, epochs: &EpochChain) -> Result<()> {
-        match self.pool.install(|| import_in_place(path, epochs, set.settings.limits)) {
-            Ok(summary) => summary.iter().for_each(|it| tracing::info!("imported {}: {it:?}", self.location)),
-            Err(ArchiveError::Source(error)) => {
-                return Err(ArchiveError::new_unavailable("import", &self.location, error));
-            }
-            Err(error) => return Err(error),
-        }
-        Ok(())
-    }
-
-    fn open_archive(&self, set: &ArchiveSet, epochs: &EpochChain) -> Result<Arc<Archive>> {
-        if let Some(archive) = self.state.lock().archive.clone() {
-            return Ok(archive);
-        }
-        // An empty directory that has held this archive is most likely the mount point of a volume that has gone.
-        let was_mounted = matches!(self.location, Location::Directory(_)) && self.record.directory.exists();
-        let may_create = self.is_written && !was_mounted;
-        let call = self.pending_calls.begin_call();
-        if let (Location::Directory(path), true) = (&self.location, may_create) {
-            std::fs::create_dir_all(path)
-                .and_then(|()| attestlog_config::files::sync_parent(path))
-                .map_err(|error| ArchiveError::new_unavailable("create", &self.location, error))?;
-        }
-        let store = Store::connect(&self.location, set.settings.variables.clone())?;
-        self.check_resolved_directory(set)?;
-        drop(call);
-        if let (Location::Directory(path), true) = (&self.location, self.is_written) {
-            self.import_old_archive(path, set, epochs)?;
-        }
-        let (store, cluster_id) =
-            (store.with_pending_calls(self.pending_calls.clone()), epochs.get_genesis().get_cluster_id());
-        let archive = match may_create {
-            true => Archive::open_or_create(store, cluster_id),
-            false => Archive::open(store, cluster_id),
-        };
-        let archive = Arc::new(archive.map_err(|error| match error {
-            ArchiveError::NoArchive { url } if self.is_written => {
-                ArchiveError::Vanished { url, record_directory: self.record.directory.clone() }
-            }
-            error => error,
-        })?);
-        // A full disk must not stop the read-backs that free it.
-        let _ = std::fs::create_dir_all(&self.record.directory);
-        self.state.lock().archive = Some(archive.clone());
-        Ok(archive)
     }
 }

@@ -6,6 +6,7 @@ mod archiver;
 mod history_runs;
 mod inventory;
 mod log_reads;
+mod opening;
 mod reads;
 mod record;
 mod status;
@@ -42,6 +43,8 @@ const POLL_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(250)..=Du
 
 pub struct ArchiveSettings {
     pub archives: Vec<ArchiveConfig>,
+    /// The setting of that name, which is also among `archives`.
+    pub archive_directory: Option<PathBuf>,
     pub retention: Option<Duration>,
     pub limits: ObjectLimits,
     /// The environment, for its `AWS_*` variables.

@@ -35,6 +35,7 @@ fn create_archives(
         |storage: &&TestStorage| ArchiveConfig { location: storage.location.to_string(), is_written };
     let settings = ArchiveSettings {
         archives: storages.iter().map(create_config).collect(),
+        archive_directory: Some(storages[0].location.to_string().into()),
         retention: Some(retention),
         limits: create_limits(),
         variables: storages.iter().flat_map(|storage| storage.variables.clone()).collect(),

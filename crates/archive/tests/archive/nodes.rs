@@ -273,3 +273,18 @@ fn two_paths_to_one_directory_are_not_two_archives() {
         (vec![], vec![vec![], vec![Unreachable]])
     );
 }
+
+#[test]
+fn upgraded_writer_begins_no_new_archive_in_the_mount_point_of_its_volume() {
+    let (log, storage) = (TestLog::new(55).with_blocks(200), TestStorage::create_directory());
+    let mut writer = TestNode::new(&log, 0, &[&storage], true);
+    let record_path = writer.directory.path().join("segments/archive-record");
+    std::fs::write(&record_path, "").unwrap();
+    assert!(!writer.run_archivers().is_complete && storage.list_paths("").is_empty());
+    assert_eq!(writer.list_conditions(), [[Unreachable]]);
+
+    // The volume returns with an archive that the release had left empty.
+    std::fs::create_dir(format!("{}/segments", storage.location)).unwrap();
+    assert_eq!(writer.run_archivers().prunable, [1..=ARCHIVED_HEIGHT]);
+    assert!(!record_path.exists());
+}
