@@ -13,8 +13,8 @@ use attestlog_storage::{LogReader, Snapshot, SnapshotStore, StorageError};
 use attestlog_types::{AccountState, Genesis};
 pub use ids::restore_id_window;
 use ids::{find_positions, find_window_heights, read_outcomes};
-use rayon::ThreadPool;
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::convert_stored_run;
 
@@ -41,14 +41,22 @@ pub fn recover_ledger<I: IntoIterator<Item: Into<AccountState>>>(
     snapshots: &SnapshotStore,
     read_genesis_accounts: impl FnOnce() -> Result<I, Box<dyn Error + Send + Sync>>,
 ) -> Result<Ledger, RecoveryError> {
-    let (pool, mut ids) = (config.thread_pool.as_deref(), RestoredIds::new(config));
+    // With a pool of their own, the ids use the cores while the records wait for the disk, and the reverse.
+    let create_pool =
+        |pool: &ThreadPool| ThreadPoolBuilder::new().num_threads(pool.current_num_threads()).build().ok();
+    let id_pool = config.thread_pool.as_deref().and_then(create_pool);
+    let (pool, mut ids) = (id_pool.as_ref(), RestoredIds::new(config));
     let positions =
         find_positions(reader, find_window_heights(genesis, reader, &reader.get_final_header())?)?;
+    let entry_count = positions.clone().count();
     let (ledger, restored) = run_concurrently(
         pool,
-        positions.clone().count(),
+        entry_count,
         || recover_records(genesis, config, reader, snapshots, read_genesis_accounts),
-        || read_outcomes(reader, vec![positions], pool, |outcomes| ids.add_outcomes(outcomes)),
+        || {
+            read_outcomes(reader, vec![positions], pool, |outcomes| ids.add_outcomes(outcomes))
+                .inspect(|()| tracing::info!(entry_count, "loaded the ids"))
+        },
     );
     let mut ledger = restored.and(ledger)?;
     ledger.replace_ids(ids);
@@ -106,7 +114,10 @@ fn replay_log(
     reader: &LogReader,
     pool: Option<&ThreadPool>,
 ) -> Result<Ledger, RecoveryError> {
-    let heights = ledger.get_tip().height + 1..=reader.get_final_height();
+    let (base, head) = (ledger.get_tip(), reader.get_final_header());
+    let entry_count = head.get_end_position().saturating_sub(base.get_end_position());
+    tracing::info!(height = base.height, entry_count, "loaded the records; replaying the log");
+    let heights = base.height + 1..=head.height;
     read_in_order(
         heights,
         pool,
