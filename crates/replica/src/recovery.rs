@@ -41,7 +41,7 @@ pub fn recover_ledger<I: IntoIterator<Item: Into<AccountState>>>(
     snapshots: &SnapshotStore,
     read_genesis_accounts: impl FnOnce() -> Result<I, Box<dyn Error + Send + Sync>>,
 ) -> Result<Ledger, RecoveryError> {
-    // With a pool of their own, the ids use the cores while the records wait for the disk, and the reverse.
+    // In one pool, a thread that waits within one of the two loops could take up the other, and so run them in series.
     let create_pool =
         |pool: &ThreadPool| ThreadPoolBuilder::new().num_threads(pool.current_num_threads()).build().ok();
     let id_pool = config.thread_pool.as_deref().and_then(create_pool);
