@@ -47,7 +47,25 @@ file, and checking the archive's copy is a comparison. A quiet log also gets few
 
 ## On real processes
 
-MEASUREMENTS
+A local cluster of 4 verifiers with 1.5 million accounts and 30 million entries, beside 25,000 transfers/s. The observer has 8 cores, and everything else shares 8 more. The data is in memory-backed files, so **no figure is for a cold cache**,
+and none is for 300 million entries. The virtual machine had other load. `measure_http_reads` sends open-loop requests for 4 s. The batches of ids come from 6 threads in a closed loop.
+
+| Read | Offered | Answered, a second | p50 / p99, ms |
+| --- | --- | --- | --- |
+| The fee account's newest 20, observer | 10,000 | 9,955 | 1.3 / 7.3 |
+| A rare account's, three runs | 10,000 | 9,261; 9,426; 9,960 | 334 / 459; 423 / 618; 1.1 / 4.9 |
+| The same | 15,000 | 10,875 | Overloaded |
+| Either through the gateway, fresh | 1,000 | 994 | 19 / 36 |
+| A rare account's through the gateway | 3,000 | 2,973 | 33 / 61 |
+| Scattered old ids with receipts, binary, 100 a request, three runs | | 30,159; 29,078; 31,810 | p99 30 to 33 a request |
+| The same as JSON, one a request | 20,000 | 13,530 | Overloaded |
+
+No request failed. A rare account's page costs about 500 µs in the process, against 144 in the index and frames alone. The profile is flat: a fifth is the kernel waking threads, since a request passes through three, and a tenth is the scan of the entries that are not indexed yet.
+
+Two wrong guesses cost the first runs. With two threads for reads of low priority the observer gave 8,500 and 6,200 pages/s, so an observer now has one for each core. And an old receipt was 21 kB, nearly all linking headers.
+Sealing now keeps a certificate after 16 blocks plus 2 for each signature. That made it 3.3 kB with 4 verifiers. With 31 it costs 0.1 bytes a transfer at 25,000/s, and 2.3 kB/s on a quiet log. Together the two changes raised the batches from 8,600 ids/s.
+
+With 12-digit account ids and a reference on every transfer the index takes 13.0 bytes, so a node grows by 43.1 bytes a transfer, or 56.2 kB/s at a quiet 300/s.
 
 ## Limits
 

@@ -43,4 +43,4 @@ Two further costs showed once the block was gone. Planning an id search visited 
 - Segments of version 1 are not rewritten, except by a merge or a repair. Their entries still cost a block each.
 - An entry with an extension, such as a key or an effect, decodes its whole frame: its offset depends on the entries before it.
 - Planes cannot exploit skew among many values, such as a few hundred common references. zstd could. No such load was measured.
-- A receipt is mostly its finality proof: up to a second of headers.
+- A receipt is mostly its finality proof. The sizes above are from before [sealing kept more certificates](history-by-position.md#on-real-processes) to shorten it.
