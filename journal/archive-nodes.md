@@ -34,6 +34,6 @@ MEASUREMENTS
 ## Open
 
 - Only SeaweedFS on loopback was run. Regions, Object Lock and virtual hosts follow the documentation and the source of `object_store`.
-- Snapshots are neither scrubbed nor copied to a new archive. It gets the states from then on.
+- Snapshots are not scrubbed, and only those below an archive's first are copied from another.
 - A wiped node's gate rests on names. It cannot tell an archive of another log with the same genesis and keys until the two overlap.
 - If a recovery's base lies inside an object, a writer writes the surviving part again from its log. It holds that part unless its retention is shorter than that of the writer that ended the object.

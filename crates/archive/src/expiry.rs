@@ -17,6 +17,10 @@ use crate::store::map_concurrently;
 const MARKER_PREFIX: &str = "expired";
 const RUNNING_SUFFIX: &str = ".running";
 
+fn format_marker_path(height: u64) -> String {
+    format!("{MARKER_PREFIX}/{height:012}")
+}
+
 /// Where an archive can be cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Expiry {
@@ -76,6 +80,10 @@ impl Archive {
             .unwrap_or(0))
     }
 
+    pub(crate) fn write_expiry_marker(&self, height: u64) -> Result<()> {
+        self.store.write_object(&format_marker_path(height), Vec::new())
+    }
+
     /// An expiry lists the manifests after it has written its marker, and a writer calls this after it has written its
     /// manifest. So the expiry spares the writer's chunks, or has deleted them before the writer reads them back.
     pub(crate) fn check_no_expiry_runs(&self) -> Result<()> {
@@ -94,9 +102,9 @@ impl Archive {
     /// Deletes what `expiry` cuts off, also in replaced incarnations, and returns the number of those objects. It is safe to
     /// kill and to repeat.
     pub fn expire_objects(&self, expiry: &Expiry, report_progress: impl Fn(u64, u64)) -> Result<u64> {
-        let marker = format!("{MARKER_PREFIX}/{:012}", expiry.expired_height);
+        let marker = format_marker_path(expiry.expired_height);
         self.store.write_object(&format!("{marker}{RUNNING_SUFFIX}"), Vec::new())?;
-        self.store.write_object(&marker, Vec::new())?;
+        self.write_expiry_marker(expiry.expired_height)?;
         let (mut block_paths, mut snapshots) = (self.list_expired_runs(expiry.first_position)?, Vec::new());
         for incarnation in
             self.store.list_names(LOGS_PREFIX)?.prefixes.iter().filter_map(|name| name.parse().ok())

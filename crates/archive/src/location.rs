@@ -14,6 +14,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 
 use crate::error::{ArchiveError, Result};
+use crate::store::format_causes;
 
 /// Covers the whole transfer, so an object of 40 MB needs 3 Mbit/s. `AWS_TIMEOUT` overrides it.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -106,8 +107,12 @@ pub(crate) fn create_s3_client(
     }
     // reqwest takes its cryptography from the process. An error means that a provider is installed already.
     let _ = Arc::unwrap_or_clone(create_tls_provider()).install_default();
-    let client = (builder.with_bucket_name(bucket).build())
-        .map_err(|error| ArchiveError::InvalidSettings(format!("an AWS_* variable is invalid: {error}")))?;
+    let client = (builder.with_bucket_name(bucket).build()).map_err(|error| {
+        ArchiveError::InvalidSettings(format!(
+            "an AWS_* variable is invalid, or the system has no CA certificates: {}",
+            format_causes(&error)
+        ))
+    })?;
     Ok(Arc::new(PrefixStore::new(client, prefix.clone())))
 }
 

@@ -138,9 +138,17 @@ impl Store {
 
     /// Like [`Self::write_object`], but keeps an object that exists.
     pub(crate) fn create_object(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let is_directory = matches!(self.location, Location::Directory(_));
         self.run_request("create", path, |client, path| async move {
-            match client.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+            match client.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
                 Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                // That mode needs a hard link, which many network file systems lack.
+                Err(_) if is_directory => match client.head(&path).await {
+                    Err(object_store::Error::NotFound { .. }) => {
+                        client.put(&path, bytes.into()).await.map(drop)
+                    }
+                    result => result.map(drop),
+                },
                 result => result.map(drop),
             }
         })
@@ -241,7 +249,7 @@ impl Drop for Store {
 }
 
 /// The root cause, such as a refused connection, is often missing from the message.
-fn format_causes(error: &dyn Error) -> String {
+pub(crate) fn format_causes(error: &dyn Error) -> String {
     let (message, root) =
         (error.to_string(), std::iter::successors(error.source(), |cause| (*cause).source()).last());
     match root.map(ToString::to_string).filter(|root| !message.contains(root)) {

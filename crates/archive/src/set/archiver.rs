@@ -27,7 +27,8 @@ const READ_BACK_LEAD_DIVISOR: u32 = 10;
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(3);
 pub(super) const MAX_BATCH_LENGTH: usize = 32;
 const MIN_BATCH_BYTES: u64 = 8 << 20;
-const LINK_CHECK_PASS_COUNT: u64 = 20;
+/// For the links and the earlier states.
+const RARE_CHECK_PASS_COUNT: u64 = 20;
 const SCRUB_BYTES_PER_SECOND: u64 = 1 << 20;
 /// The charge for the requests of an object.
 const SCRUB_OVERHEAD_BYTES: u64 = 64 << 10;
@@ -41,6 +42,10 @@ pub struct Archiver {
     pass_count: u64,
     /// Another writer has extended the archive since this one last did.
     pub(super) is_standby: bool,
+    /// Another archive may have a state below this one's first.
+    lacks_earlier_state: bool,
+    /// No state from this height on is copied, since the source's is unusable.
+    pub(super) skipped_snapshot_height: u64,
     /// The scrubber continues above this height. `None` before its first object.
     scrubbed_height: Option<u64>,
     scrub_time: Instant,
@@ -70,6 +75,8 @@ impl Archiver {
             last_epoch: None,
             pass_count: 0,
             is_standby: false,
+            lacks_earlier_state: false,
+            skipped_snapshot_height: u64::MAX,
             scrubbed_height: None,
             scrub_time: Instant::now(),
         }
@@ -154,6 +161,13 @@ impl Archiver {
                 errors.extend(self.write_objects(&pass).err());
                 errors.extend(pass.copy_objects().err());
                 errors.extend(write_state(&archive, &pass.reader).err());
+                if self.lacks_earlier_state || self.pass_count.is_multiple_of(RARE_CHECK_PASS_COUNT) {
+                    errors.extend(
+                        self.copy_earlier_state(&pass)
+                            .map(|has_more| self.lacks_earlier_state = has_more)
+                            .err(),
+                    );
+                }
                 errors.extend(self.scrub_objects(&pass).err());
             }
             errors.extend(pass.read_back_due_objects().err());
@@ -196,7 +210,7 @@ impl Archiver {
 
     fn check_links(&self, pass: &Pass) -> Result<()> {
         if pass.member.state.lock().has_links == Some(true)
-            && !self.pass_count.is_multiple_of(LINK_CHECK_PASS_COUNT)
+            && !self.pass_count.is_multiple_of(RARE_CHECK_PASS_COUNT)
         {
             return Ok(());
         }

@@ -3,6 +3,7 @@
 //! The node runs one [`Archiver`] for each archive on a thread of its own, so that an archive that hangs delays no other.
 
 mod archiver;
+mod copying;
 mod history_runs;
 mod inventory;
 mod log_reads;

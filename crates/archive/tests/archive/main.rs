@@ -58,6 +58,7 @@ define_tests!(
     links::unrelated_recoveries_need_a_checkpoint,
     links::lost_links_are_errors_until_they_are_written_again,
     snapshots::snapshots_share_chunks_and_follow_the_lineage,
+    snapshots::new_archive_gets_the_states_and_the_accepted_expiry_of_another,
     snapshots::damaged_snapshot_is_passed_over_until_it_is_written_again,
     nodes::node_prunes_only_what_it_has_read_back_from_every_archive,
     nodes::defective_object_permits_no_pruning_until_a_writer_replaces_it,

@@ -4,6 +4,7 @@ use attestlog_types::manifest::StateManifest;
 use attestlog_types::state::{CHUNK_ACCOUNTS, generate_accounts};
 
 use crate::log::TestLog;
+use crate::node::TestNode;
 use crate::storage::{TestStorage, assert_error};
 
 /// The state of a log's head. All states have the same first chunk.
@@ -104,4 +105,32 @@ pub fn damaged_snapshot_is_passed_over_until_it_is_written_again(storage: &TestS
         InvalidSource { .. }
     );
     assert_eq!(storage.list_paths("/snapshots/"), paths);
+}
+
+pub fn new_archive_gets_the_states_and_the_accepted_expiry_of_another(storage: &TestStorage) {
+    let first = TestState::new(TestLog::new(56).with_blocks(100), 1);
+    let damaged = TestState::new(first.log.clone().with_blocks(50), 2);
+    let last = TestState::new(damaged.log.clone().with_blocks(50), 3);
+    let (log, source) = (last.log.clone().with_new_keys().with_blocks(100), TestStorage::create_directory());
+    let archive = source.open_archive(&log);
+    [&first, &damaged, &last].iter().for_each(|state| state.write_snapshot(&archive));
+    log.write_backup(&archive);
+    source.write_object(&source.list_paths("chunks/00000001-2-")[0], b"x");
+    let expired = log.create_reader(&archive).read_back(&log, 1).unwrap();
+    let (marker, expired_height) =
+        (format!("expired/{:012}", expired.next_height - 1), expired.next_height - 1);
+    source.delete_object(&expired.format_path());
+    source.write_object(&marker, b"");
+
+    let mut writer = TestNode::new(&log, log.get_head().height, &[storage, &source], true);
+    for (accepted_losses, expected_markers) in [(vec![], vec![]), (vec![1..=expired_height], vec![marker])] {
+        writer.store.reader.set_accepted_losses(accepted_losses);
+        (0..12).for_each(|_| _ = writer.run_archivers());
+        assert_eq!(storage.list_paths("expired/"), expected_markers);
+    }
+    let copy = storage.open_archive(&log);
+    for (max_state, expected) in [(&damaged, &first), (&last, &last)] {
+        let state = log.create_reader(&copy).find_snapshot(max_state.log.get_head().timestamp_us).unwrap();
+        expected.assert_equal(&state.unwrap());
+    }
 }
