@@ -25,7 +25,6 @@ Each test is marked as expected to fail.
 | The blocks that a recovery by release 0.3.0 or earlier replaced still verify. A disk or archive that missed that recovery, or a liar, can serve them or stop the cluster. Never start such a disk. | `crates/catchup/tests/catch_up/replaced_log.rs` |
 | A package that ran before a recovery can get `committed` for a retry of a replaced payment from a lying gateway, or from an old disk while no gateway answers. So can its lookup while it reaches no quorum. Create a new client. | `clients/tests/test_python_continuity.py` |
 | Lying observers can omit an entry from a pruned period's history while the verifier that still holds it is silent. | `crates/client/tests/mock_cluster/history.rs` |
-| A flipped bit in the memory of ids or keys makes that one node miss an id or a key. | `crates/ledger/src/id_bucket.rs`, `crates/ledger/src/keys/filter.rs` |
 | A liar can spend the clock step budget of a verifier that restarts twice in a row. | `crates/clock/tests/cluster.rs` |
 | A lying sequencer can date a late payment back into a stall if its client does not wait for a new block, and can use up an id whose signer lacks a permission. | `crates/simulator/tests/simulator/clocks.rs`, `crates/replica/src/admission.rs` |
 | A gateway that reaches only lying sequencers that refuse every envelope stays ready. | `crates/cli/tests/faulty_replies/diagnoses.rs` |
@@ -85,8 +84,10 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 - After a restore that drops a change which added a node, a stale `next-epoch.json` makes `recover` ask for that node. Seen on real processes. The procedure now deletes the file.
 - A lying sequencer's `PartlyLogged` or `MissingPermission` may split an import's envelope, and so reorder its rows. `audit --archive` may skip segments above the manifest.
 - A state sync may wait for a lock of the maintenance thread, `find_replacement` reads the disk on the event loop, and `FairSemaphore` charges a pause to the token that was reading.
-- A package's reads of unknown accounts open up to 32 connections for each batch in progress.
-- A package's concurrent lookups with `min_height` open one connection each. Seen on real processes.
+- A package's concurrent lookups open a connection for each distinct `min_height` above its verified height.
+- An old id that waits for a silent node delays the other old ids of its shared query.
+- A bit that flips in the page cache's copy of a run of keys is detected, but the repair finds the disk's copy intact, and repeats until the page is evicted.
+- Wipes of several verifiers at once, faster than their backfill, lose blocks whose object is corrupt in every archive ([journal](history-gate-with-archives.md)).
 - A half-connected sequencer may cancel the allowance for slow syncs.
 - With `serve_bytes_per_second` at 120,000, a lying sequencer and restarts, payments stopped for over 60 s on real processes. The default gave at most 4.1 s.
 - While the others stall, a sequencer that reaches no verifier causes a gap of 150 to 270 ms every 10 s. Seen on real processes ([journal](independent-check-of-yielding.md)).
@@ -103,12 +104,11 @@ The later sections have more, on the 5 s bound, time, the intake and stored proo
 
 These are documented limits or costs of a fix, and have no expected failure.
 
-- With a key on every payment at 25,000/s through one gateway, new keys stay `pending` after 80 minutes.
+- With `min_archive_count = 0`, nothing protects the only observer with the whole log, or a longer retention on a minority, from a wipe or a removal.
 - If a restore dropped a change of most keys, a node on its earlier disk stops a new gateway or tool with `log_changed`.
 - An `export`, or a new client with `min_height`, that has no checkpoint and reaches no quorum within 1 s gets what its node holds, which may be a replaced block.
 - A package's `ProofVerifier` that is given two contradicting recoveries follows the last.
 - After a rollback of every disk without `recover`, a package notices only while the log is shorter than its head.
-- No command audits only the retained blocks of a pruned backup.
 - A token of 0.1.0 is sent to nodes as it is. Valid transfers have no quota, and a token's addresses multiply its processor budget up to 8 times.
 - A verifier behind a link with a constant delay counts as distant, and is not named slow. If most verifiers are slow, none is named.
 - A sequencer's score leaves out how late it executes blocks.
@@ -144,7 +144,7 @@ All but the last two need a new message, format or ledger rule.
 | 1.7 times the rate on 12 cores as on 4 | 1.49 | The load generator was probably the limit on 12 cores. The thread that seals segments was 80% busy. |
 | A lower p99 than Jolteon with 400 submitters on one machine | 68 against 38 at 25,000/s, and 332 against 238 at 300,000/s | 35 nodes fill 32 cores. |
 | No slower than 0.3.0 with under one core for each node | p50 181 against 116, and p99 332 against 248, at 300,000/s on one machine | A regression, whose cause is not isolated. The mesh's votes and the stages both cost processor time. |
-| An operation with a key takes 1.7 times as long as one without | 1.4 times the same operation, but 2.2 times the benchmark's linked payments, at 100 million keys | [staged-execution.md](staged-execution.md). The lower load of the filter takes 5.9 to 8.4 GB at 720 million keys (calculated). |
+| An operation with a key takes 1.7 times as long as one without | 1.46 times the same operation at 100 million keys, and 1.39 at the full state; but 1.67 and 2.19 times the benchmark's linked payments | [key-filter.md](key-filter.md#what-stands-in-the-way) |
 | The full state; catch-up time and disk growth with 0.4.0; a small submitter in overload | Not measured | |
 | Less code for reputation and routing; `crates/client` a fifth smaller than in 0.3.0 | About 400 lines more; 0.7% smaller without tests | The shared verifier replaced three, but the submitters and recoveries added as much ([journal](one-client-verifier.md)). |
 | At most four known issues about recoveries | Seven | [recover-command.md](recover-command.md) |
@@ -216,6 +216,29 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Execution does not check the indexes' checksums, so damaged memory can make one node panic. Read from the code.
 - A sink table that fell behind retention cannot continue.
 
+## Size
+
+- A start reads and hashes every key, at 40 ns each on 4 cores: 100 s for 2.5 billion (calculated). `audit --replay` keeps all keys in memory, at 16 bytes each.
+- The full state was measured in one ledger without a disk, so no figure has cold reads of keys. A real node needs more than that ledger's 9.5 GiB at 720 million keys.
+- At a full capacity, an envelope that was signed elsewhere and mixes new keys with other groups is still logged, as is the excess while keys expire. With a silent sequencer, a refused key is `pending` only at its timeout.
+- The two kept snapshots share their keys, so a damaged run needs a peer, the whole log or a backup. The scrubber's 1 MiB/s covers a quarter of the keys at 250,000/s; every read of a key is checked.
+- Under load every chunk of accounts changes, so each snapshot writes all accounts, 1.5 times as often as in 0.3.0 at 40 million.
+- A wiped node within `max_replay_entries` whose peers have pruned still builds the genesis state first.
+- Serving a state sync or a backfill has fixed limits, and does not follow the server's load.
+- A gateway's excess of reads waits for a connection in the caller, instead of being refused. A flood of lookups there doubles the payments' p99 ([journal](read-floods.md)).
+
+## Archives and the past
+
+- Only SeaweedFS on loopback and directories were run, and no remote S3. The simulator has no archives. Archived states are not scrubbed.
+- While verifiers postpone indexing, above 100,000 entries/s, a gateway's history and past balances get 503 for every period. Observers still answer.
+- A new or wiped node indexes the archived blocks from a queried period up to its own before it answers that period's history, and gives 503 meanwhile. `balance_after` is null before an accepted loss.
+- Segments of earlier releases are not rewritten, so an entry in them costs about 1 ms.
+- A backup holds no account index. `export statement --account` and `history --archive` scan the day's blocks. A past day through `--dir` or `--url` still undoes the log from the present.
+- A backup lacks the blocks between the last certificate and a gap. A second backup takes earlier objects by name, so only an audit finds later damage.
+- A killed audit keeps its progress only on an archive, and a killed export starts again. No command lists the replaced objects of an archive that has continued after a recovery.
+- An expiry needs `accept-loss` on the nodes, and blocks backups and archived states until it ends. It was tested on a directory only.
+- A running node that has not listed its archives yet reports none to `recover`.
+
 ## Stored proofs
 
 - A renewed receipt is a current quorum's signature on the old header, not a path in an accumulator. It needs a quorum, and expires at the next change of the verifiers.
@@ -236,7 +259,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The simulator lacks the client's `Reader`.
 - No test has a liar that starts inside an honest sequencer's long term, or liars beside yielding on real processes.
 - Looser than in 0.3.0: the failover test waits longer for a resumed sequencer, hidden locks are tested only without the mesh, and the rate after a pause in overload is the sum of 8 seeds.
-- Also looser: the rate of nodes seven times slower is the mean of 8 seeds, a throttled sequencer may be skipped as `lossy`, and the key filter may take 13 bytes a key instead of 10.
+- Also looser: the rate of nodes seven times slower is the mean of 8 seeds, a throttled sequencer may be skipped as `lossy`, and the key filter may take 11 bytes a key instead of 10.
 - The simulator runs the executor's stages in series. Seeded tests on real threads cover their overlap. Binaries with fault injection overlap less. No target without AVX2 was compiled.
 - `recover --without` ignores a liar's claim that it can vote, and nodes refuse their report to retired keys. Neither has a test.
 - A disk that missed a recovery of 0.3.0 or earlier was refused in 0.3.0, and is now an expected failure. The tests of such a log's locks, views and archives, and of a liar that serves it to a new client, are deleted.
@@ -245,6 +268,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - No test covers a server URL with a password, or the fork that two finality certificates with opposite orders of view and height show.
 - That a denied account needs a round is tested only in Python. The spread of clients over the sequencers is tested only with `--isolated-clients`.
 - The catch-up tests of replaced logs store the fork or the proofs directly. No test has a forked verifier in a freshness round, or a node that restarts in a new incarnation while it writes to a closed pipe.
+- With the counting of keepers, three cases and about 30 Rust tests of it and of the old archive directory were deleted. Looser: `test_wipes`, `test_last_copies` and `test_observer_replacement` no longer expect a report
+  of a single copy or a refused removal, and a backup beside pruning is tested at one point instead of 24. Nothing tests an old archive's overlapping segments on a running node.
+- No process test has a state sync with full runs of keys. The full-scale expected failures of `test_read_isolation.py` were not run after the changes to reads.
 - The random seeds run no recoveries. The expected failure of an epoch change beside a flood now fails in 1 of 400 variants, and CI skips that search.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
