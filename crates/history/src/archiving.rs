@@ -3,18 +3,25 @@
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use crate::error::{HistoryError, Result};
 use crate::index::{HistoryIndex, is_in_log};
 use crate::run::{PendingRun, Run};
 use crate::{FinalLog, RunArchive};
 
+/// A wrong copy may stay for long, and comparing it downloads gigabytes. The pause is this many times the wasted time.
+const READ_BACK_PAUSE_FACTOR: u32 = 100;
+
 impl HistoryIndex {
     /// Confirms the runs of pruned blocks, indexes archived blocks, and moves whole runs to the archives. Returns whether
     /// more work is waiting.
     pub fn follow_archive(&self, log: &dyn FinalLog) -> Result<bool> {
         let Some(archive) = log.get_archive() else { return Ok(false) };
-        Ok(self.confirm_run(log)? || self.index_archived_entries(log)? || self.archive_runs(log, archive)?)
+        if self.confirm_run(log)? || self.index_archived_entries(log)? {
+            return Ok(true);
+        }
+        self.archive_runs(log, archive).map(|()| false)
     }
 
     fn confirm_run(&self, log: &dyn FinalLog) -> Result<bool> {
@@ -49,10 +56,11 @@ impl HistoryIndex {
     }
 
     /// Writes each whole run, and deletes the file of one whose blocks are pruned once every archive has the same bytes.
-    fn archive_runs(&self, log: &dyn FinalLog, archive: &dyn RunArchive) -> Result<bool> {
+    fn archive_runs(&self, log: &dyn FinalLog, archive: &dyn RunArchive) -> Result<()> {
         let is_whole_file =
             |run: &&Arc<Run>| run.count_entries() == self.config.whole_run_entries && !run.is_archived();
-        let pruned_position = log.get_pruned_position();
+        let is_read_back_due = Instant::now() >= *self.next_read_back_time.lock();
+        let (pruned_position, mut wasted_time) = (log.get_pruned_position(), Duration::ZERO);
         for run in self.get_runs().iter().filter(is_whole_file) {
             // A damaged file must not reach an archive, or be compared with a copy that has the same damage.
             let is_verified = std::cell::Cell::new(false);
@@ -67,7 +75,11 @@ impl HistoryIndex {
                 archive.write_run(&run.id, &read_bytes)?;
                 self.written_runs.lock().push(run.id.clone());
             }
-            if run.id.positions.end <= pruned_position && archive.read_back_run(&run.id, &read_bytes)? {
+            if !is_read_back_due || run.id.positions.end > pruned_position {
+                continue;
+            }
+            let start = Instant::now();
+            if archive.read_back_run(&run.id, &read_bytes)? {
                 self.replace_runs(
                     std::slice::from_ref(run),
                     PendingRun::create_archived(&self.directory, run)?,
@@ -75,9 +87,11 @@ impl HistoryIndex {
                 // Unlike a run of held blocks, this record is expensive to rebuild.
                 File::open(&self.directory)?.sync_all()?;
                 self.written_runs.lock().retain(|id| *id != run.id);
-                return Ok(true);
+            } else {
+                wasted_time += start.elapsed();
+                *self.next_read_back_time.lock() = Instant::now() + READ_BACK_PAUSE_FACTOR * wasted_time;
             }
         }
-        Ok(false)
+        Ok(())
     }
 }

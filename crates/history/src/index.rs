@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
 use attestlog_storage::Cache;
 use attestlog_types::history::MAX_SEARCHED_ENTRIES;
@@ -64,6 +65,8 @@ pub struct HistoryIndex {
     pub(crate) requested_position: AtomicU64,
     /// The whole runs that this process has offered to the archives.
     pub(crate) written_runs: Mutex<Vec<RunId>>,
+    /// After a read-back has found a copy missing or wrong, none begins before this time.
+    pub(crate) next_read_back_time: Mutex<Instant>,
 }
 
 impl HistoryIndex {
@@ -109,6 +112,7 @@ impl HistoryIndex {
             unconfirmed_runs: Mutex::new(unconfirmed_runs),
             requested_position: u64::MAX.into(),
             written_runs: Mutex::default(),
+            next_read_back_time: Mutex::new(Instant::now()),
         })
     }
 

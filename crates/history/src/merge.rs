@@ -31,7 +31,13 @@ impl HistoryIndex {
         // A run that is partly discarded is not merged, or it would never expire.
         let first_index = runs.partition_point(|run| run.id.positions.start < discarded_position);
         let runs = &runs[first_index..];
-        let inputs = self.select_inputs(runs, find_memory_suffix(runs));
+        // The indexing thread may still merge the newest runs, and a long merge that included one would be discarded.
+        let open_position =
+            runs.last().map_or(0, |last| last.id.positions.end / self.config.whole_run_entries)
+                * self.config.whole_run_entries;
+        let start_count = find_memory_suffix(runs);
+        let end_index = start_count.max(runs.partition_point(|run| run.id.positions.start < open_position));
+        let inputs = self.select_inputs(&runs[..end_index], start_count);
         inputs.map_or(Ok(false), |inputs| self.merge_runs(inputs).map(|()| true))
     }
 

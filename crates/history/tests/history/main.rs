@@ -191,6 +191,23 @@ fn a_page_may_have_one_bound_or_its_next_entry_in_the_pruned_period() {
 }
 
 #[test]
+fn a_merge_of_files_takes_no_run_that_the_indexing_thread_may_replace() {
+    let fixture = Fixture::new(None);
+    for height in 1..=BLOCK_COUNT {
+        let (paths, positions) = (fixture.list_files(""), fixture.log.get_positions(height..height + 1));
+        fixture.log.head_height.set(height);
+        fixture.index_all_entries();
+        let ends_whole_run =
+            positions.start / CONFIG.whole_run_entries != positions.end / CONFIG.whole_run_entries;
+        if fixture.list_files("") == paths && !ends_whole_run {
+            assert!(!fixture.index.maintain_runs(&fixture.log).unwrap(), "height {height}");
+        }
+        fixture.merge_all_runs();
+    }
+    assert!(fixture.list_files("")[0].to_str().unwrap().contains("0000000000000000-0000000000002500-"));
+}
+
+#[test]
 fn a_crash_during_a_merge_duplicates_nothing() {
     let mut fixture = Fixture::new_indexed(None);
     let inputs =
