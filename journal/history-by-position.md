@@ -40,6 +40,8 @@ A query treats memory, files and archives alike.
 
 A run is a tree of hashes, where it had checksums. That costs about 2 µs a page, and means that its name authenticates any ranged read from an untrusted bucket.
 
+A first version let a merge of files include the newest runs in memory. The indexing thread replaces those within a second, so the merge's output was discarded, and it began again. Rereading the code found that.
+
 ## In the archive
 
 [The first design](archive-objects.md) had one index for each day, which a node would check by a keyed sum over the postings. Runs that end at multiples of position 2^28 are simpler. Their bytes follow from the entries, so every node builds the same
@@ -52,15 +54,17 @@ and none is for 300 million entries. The virtual machine had other load. `measur
 
 | Read | Offered | Answered, a second | p50 / p99, ms |
 | --- | --- | --- | --- |
-| The fee account's newest 20, observer | 10,000 | 9,955 | 1.3 / 7.3 |
-| A rare account's, three runs | 10,000 | 9,261; 9,426; 9,960 | 334 / 459; 423 / 618; 1.1 / 4.9 |
-| The same | 15,000 | 10,875 | Overloaded |
+| The fee account's newest 20, observer, four runs | 10,000 | All | p50 0.8 to 3.4; p99 2.8, 4.7, 7.3, 163 |
+| A rare account's, seven runs | 10,000 | All, two of them at 9,300 to 9,400 | p99 1.6, 2.0, 4.9, 5.3, 93, 459, 618 |
+| The same, two runs | 15,000; 20,000 | 10,875; 14,068 | Overloaded |
 | Either through the gateway, fresh | 1,000 | 994 | 19 / 36 |
 | A rare account's through the gateway | 3,000 | 2,973 | 33 / 61 |
-| Scattered old ids with receipts, binary, 100 a request, three runs | | 30,159; 29,078; 31,810 | p99 30 to 33 a request |
-| The same as JSON, one a request | 20,000 | 13,530 | Overloaded |
+| Scattered old ids with receipts, binary, 100 a request, four runs | | 29,100 to 31,800 | p99 30 to 33 a request |
+| The same as JSON, one a request, two runs | 20,000 | 13,530; 17,205 | Overloaded |
 
-No request failed. A rare account's page costs about 500 µs in the process, against 144 in the index and frames alone. The profile is flat: a fifth is the kernel waking threads, since a request passes through three, and a tenth is the scan of the entries that are not indexed yet.
+No request failed. The slow runs came while other jobs loaded the machine, so 10,000 pages/s leave little margin. For the same reason the effect on payments is not established: their p99 was 10 to 17 ms without reads, and 10 to 36 beside them.
+
+A rare account's page costs about 500 µs in the process, against 144 in the index and frames alone. The profile is flat: a fifth is the kernel waking threads, since a request passes through three, and a tenth is the scan of the entries that are not indexed yet.
 
 Two wrong guesses cost the first runs. With two threads for reads of low priority the observer gave 8,500 and 6,200 pages/s, so an observer now has one for each core. And an old receipt was 21 kB, nearly all linking headers.
 Sealing now keeps a certificate after 16 blocks plus 2 for each signature. That made it 3.3 kB with 4 verifiers. With 31 it costs 0.1 bytes a transfer at 25,000/s, and 2.3 kB/s on a quiet log. Together the two changes raised the batches from 8,600 ids/s.
