@@ -25,11 +25,24 @@ An object's overlap does not count as stored. The next object would otherwise be
 
 - **A fifth of the disk as the backfill's limit.** The first process test never mended its hole, on a shared disk with 13 of 252 GB free. The limit is now the expired bytes that the node holds against the free bytes, which needs no constant.
 - **A pause flag that a thread polls** let an urgent backfill put 79 MiB on a disk that allows 42. Storage now compares with the limit itself.
+- **Two objects a pass.** A pass lists twice, so with objects of a second on a busy machine the backlog never drained. A batch is now limited in bytes.
+- **No cache.** A page of 1,000 archived entries read the same table of contents, headers and frames for every block, and took 5 s on starved cores. Verified sections now stay in memory, 16 MiB for each archive. A read-back never uses them.
+- **One set of `AWS_*` variables.** Two buckets in two regions, the usual case, could not work, and with virtual hosts both locations were one bucket. A review against the source of `object_store` found both.
 - **One statement that locked an archive's state twice** stopped every node with an archive at its start. It compiled without a warning, and only running a node showed it.
 
 ## Measurements
 
-MEASUREMENTS
+`python3 -m benchmarks.archiving`, on a 32-core AMD EPYC virtual machine whose other 16 cores and whose disk were busy with builds. One million accounts, and payments at 25,000/s in open loop.
+Turns with and without archives alternate. Each turn lasts 6 or 8 s, so one slow sync decides its p99.
+
+| Scenario | Storage | Archived into each of two, million/s | p99 without, ms | p99 with, ms |
+| --- | --- | --- | --- | --- |
+| `backlog`: the only verifier writes and verifies, 3 threads an archive on 6 cores (rejected) | All on the shared disk | 2.2, 2.6, 2.1 | 13.4, 11.2, 15.4 | 21.4, 59.3, 27.8 |
+| `backlog`, 2 threads an archive on 8 cores | All in tmpfs, so syncs are free | 2.2, 1.9, 1.9 | 9.9, 9.9, 10.2 | 10.7, 13.5, 11.1 |
+| `steady`: six nodes on 12 cores all read back and prune | All in tmpfs | the payments' rate | 10.3, 10.5, 10.2 | 11.0, 10.2, 10.1 |
+| `steady` | All on the shared disk | the payments' rate | 49.1, 50.1, 12.4 | 11.9, 128.3, 12.3 |
+
+Half of the cores for each archive left the payments none, so each now gets a quarter. The last row shows only the disk's other users.
 
 ## Open
 
