@@ -39,10 +39,12 @@ Turns with and without archives alternate. Each turn lasts 6 or 8 s, so one slow
 | --- | --- | --- | --- | --- |
 | `backlog`: the only verifier writes and verifies, 3 threads an archive on 6 cores (rejected) | All on the shared disk | 2.2, 2.6, 2.1 | 13.4, 11.2, 15.4 | 21.4, 59.3, 27.8 |
 | `backlog`, 2 threads an archive on 8 cores | All in tmpfs, so syncs are free | 2.2, 1.9, 1.9 | 9.9, 9.9, 10.2 | 10.7, 13.5, 11.1 |
+| `backlog`, 1 thread an archive on 6 cores | The log on the shared disk; two SeaweedFS buckets in tmpfs, on 4 other cores | 0.96, 1.05, 1.01 | 21.5, 50.9, 61.5 | 22.0, 379.1, 53.0 |
 | `steady`: six nodes on 12 cores all read back and prune | All in tmpfs | the payments' rate | 10.3, 10.5, 10.2 | 11.0, 10.2, 10.1 |
 | `steady` | All on the shared disk | the payments' rate | 49.1, 50.1, 12.4 | 11.9, 128.3, 12.3 |
 
-Half of the cores for each archive left the payments none, so each now gets a quarter. The last row shows only the disk's other users.
+Half of the cores for each archive left the payments none, so each now gets a quarter. On the shared disk the turns without archives already differ by up to four times, so those rows neither show nor exclude an effect.
+A p99 at most 20% higher is thus shown only without real syncs: in all three steady turns, and in two of three with a backlog. It remains to be measured on a quiet disk.
 
 ## Open
 
