@@ -269,8 +269,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - That a denied account needs a round is tested only in Python. The spread of clients over the sequencers is tested only with `--isolated-clients`.
 - The catch-up tests of replaced logs store the fork or the proofs directly. No test has a forked verifier in a freshness round, or a node that restarts in a new incarnation while it writes to a closed pipe.
 - With the counting of keepers, three cases and about 30 Rust tests of it and of the old archive directory were deleted. Looser: `test_wipes`, `test_last_copies` and `test_observer_replacement` no longer expect a report
-  of a single copy or a refused removal, and a backup beside pruning is tested at one point instead of 24. Nothing tests an old archive's overlapping segments on a running node.
-- No process test has a state sync with full runs of keys. The full-scale expected failures of `test_read_isolation.py` were not run after the changes to reads.
+  of a single copy or a refused removal, and a backup beside pruning is tested at one point instead of 24.
+- No process test in CI has a state sync with full runs of keys; [one check](independent-check-of-keys-and-snapshots.md) ran it. The full-scale expected failures of `test_read_isolation.py` were not run after the changes to reads.
 - The random seeds run no recoveries. The expected failure of an epoch change beside a flood now fails in 1 of 400 variants, and CI skips that search.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
