@@ -52,10 +52,10 @@ A node that is within `max_replay_entries`, and then finds that no peer holds it
 
 ## Measurements
 
-`benchmarks/restart.py` on a 32-core AMD EPYC virtual machine: one verifier and one sequencer on 4 cores each, `bench --keys --unlinked` at the stated rate, then SIGKILL of both, and the time until both are ready.
+`benchmarks/restart.py` on a 32-core AMD EPYC virtual machine: one verifier and one sequencer on 4 cores each, `bench --keys --unlinked` at the stated rate, then SIGKILL of both. The nodes are ready half a second after the later load.
 The verifier's data was on a virtio disk that builds were using too, and the sequencer's in memory. One run each.
 
-| Binary | Accounts; keys | Load | Restart: verifier; sequencer, s |
+| Binary | Accounts; keys | Load | Until the state is loaded: verifier; sequencer, s |
 | --- | --- | --- | --- |
 | 0.3.0 | 40M; 100M | 0.82M/s, its highest | 86.2; 86.0 |
 | Shared chunks and the pace | 40M; 60M | 1.09M/s | 13.8; 11.3 |
@@ -63,5 +63,31 @@ The verifier's data was on a virtio disk that builds were using too, and the seq
 | The same | 200M; 94M | 1.25M/s | 19.3; 14.2 |
 | And the faster keys, with one write a chunk | 40M; 100M | 1.85M/s, its highest | 14.8; 8.4 |
 | And writes of 4 MB | 40M; 100M | 2.0M/s | 15.2; 9.8 |
+| The same binary, the verifier alone, twice on one directory | 40M; 100M | 1.91M/s | 14.3 and 10.8 |
+| And a pool for the ids, alternating with that row | 40M; 100M | 1.91M/s | 12.3 and 10.1 |
 
-The faster the load, the more ids the window holds: at 2 million a second it has all 100 million.
+The faster the load, the more ids the window holds: at 2 million a second it has all 100 million. The last rows took 37 to 51 s of processor time, with no function above a tenth, so four cores are the limit.
+Three restarts took 9.6, 15.2 and 15.5 s until ready, so after the highest load the required 15 s are about the time it takes, with no margin. The pool's gain is within the noise.
+
+### The large state
+
+One sequencer on the disk and two verifiers in memory, with `retention = "1s"`, 200 million accounts, and the highest load of 1.72M/s. The machine's other 16 cores were saturated by builds. One run.
+
+| Measure | Required | Measured |
+| --- | --- | --- |
+| Restart of all three with 250 million keys | 30 s | **36.3 s, a miss**: 16 to 19 s for the snapshot and 112 million ids, and 14 to 20 s for the replay |
+| A wiped sequencer with 280 million keys, default rates, no load meanwhile | 180 s | 113.5 s: 83 s for the chunks, and 29 s for the id window |
+
+**At that load the interval does not bound the replay.** It was 48 to 65 million entries, against 22 to 33 million. A snapshot of 2.2 GB took 14 to 28 s on four saturated cores, and 5 s once the load had ended,
+so snapshots followed each other without a pause. One thread copies, hashes and encodes every chunk, and waits for the executor's lock before each. Doing that on the pool when the snapshot is late should
+halve the replay, at some cost in the highest rate. It was not tried. With 94 million keys at 1.25M/s, the restart took 19.7 s.
+
+### Payments during a snapshot
+
+40 million accounts, 250,000 keyed transfers/s for 22 s, both nodes on the shared disk. The median second's p99 was 20 ms during the snapshot of 8.5 s, and 17 ms outside it; the whole run's p99 was 32 ms.
+Release 0.3.0 had 49 ms, and its snapshot did not end within the run. One run each, and the disk's other users cause larger differences than that.
+
+### The two known issues
+
+Both stay open. `k54` waits for a download at the servers' rate, which this work leaves as it was.
+`k53` replays 14 million entries without keys. `benchmarks/restart.py` gave 4.9 s for that load, and 4.5 s with 0.3.0, so it shows neither the fault nor a gain. The case itself needs idle cores, and failed on busy ones.
