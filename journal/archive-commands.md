@@ -11,10 +11,19 @@ The commands had 16 cores of a busy virtual machine, four of which also ran anot
 
 | Command | 30 million | 300 million | Required |
 | --- | --- | --- | --- |
-| `audit --replay --resume`, one more day | 1.08, 1.00, 1.08 s | 1.01, 1.03, 0.96 s | The same within 20% |
-| `export statement` of a middle day, all accounts | 1.44, 1.53, 1.68 s | 1.00, 1.23, 0.81 s | The same within 20% |
-| `lookup --archive`, with its receipt | 31, 29, 28 ms | 33, 29, 29 ms | 1 s |
-| `audit --replay`, million transfers/s | 7.7, 7.7 | 12.5 | 5 |
+| Adding one day, with its snapshot and read-back | 0.88, 0.82, 0.87 s | 0.83, 0.93, 0.88 s | The same within 20% |
+| `audit --replay --resume`, one more day | 1.10, 1.03, 0.98 s | 1.10, 1.09, 1.10 s | The same within 20% |
+| `export statement` of the sixth day, all accounts | 1.65, 1.29, 1.18 s | 1.42, 1.31, 1.76 s | The same within 20% |
+| `export balances` at its start | 0.31, 0.21, 0.25 s | 0.36, 0.22, 0.31 s | |
+| `lookup --archive`, with its receipt | 32, 26, 32 ms | 28, 28, 29 ms | 1 s |
+| One account's statement of that day | 1.42, 0.95, 1.40 s | 1.15, 1.24, 1.31 s | 1 s |
+| One account's `history` of that day, first 100 entries | 0.42, 0.42, 0.43 s | 0.44, 0.41, 0.47 s | |
+| `audit --replay`, million transfers/s | 7.7, 7.7, 8.6 | 12.5, 12.4 | 5 |
+| The same with `--jobs 1`; without `--replay` | 4.0; 19.4 | | |
+
+The day was added with `archive import`, which runs the copier of `backup` without its tail, because `backup` first waits for a cluster. The replay took 4.2 and 5.6 GiB with 8 jobs, and 1.2 GiB with one.
+My first comparison took each log's middle day, and the larger log's statement was 15 to 50% faster in all six runs. With the same day in both, that difference is gone. The likely cause is the
+workload, whose accounts run empty after about 50 days, so that fewer transfers commit.
 
 A day here is 3 million transfers and a million accounts. The customer's has 60 and 40 times as many, and the daily rows grow with both.
 A replay takes 0.9 µs of processor time a transfer, so 16 cores cannot pass 18 million a second.
