@@ -25,6 +25,9 @@ The day was added with `archive import`, which runs the copier of `backup` witho
 My first comparison took each log's middle day, and the larger log's statement was 15 to 50% faster in all six runs. With the same day in both, that difference is gone. The likely cause is the
 workload, whose accounts run empty after about 50 days, so that fewer transfers commit.
 
+Beside 25,000 payments/s on 7 local nodes, with first backups of a verifier's 2 million entries in a loop on the same cores, the payments' p99 was 15.8, 19.7 and 23.2 ms, against
+18.1, 24.3 and 18.2 ms without (alternating runs of 8 s). The other commands read only the archive, and were not measured beside payments.
+
 A day here is 3 million transfers and a million accounts. The customer's has 60 and 40 times as many, and the daily rows grow with both.
 A replay takes 0.9 µs of processor time a transfer, so 16 cores cannot pass 18 million a second.
 
@@ -50,6 +53,12 @@ Periods of a parallel replay need no trust in the snapshots: a period ends by co
 A writer skips a chunk that it finds. An expiry may delete that chunk before the writer's manifest appears, if only expired manifests name it. An age limit on chunks would only shrink that window.
 Instead the expiry writes `expired/HEIGHT.running` and then lists the manifests, while a writer stores its manifest and then looks for that marker before its read-back. One of them always sees the other.
 `expired/HEIGHT` stays, or the next backup of a node without retention would write the expired days again.
+
+## What a second reader found
+
+An audit divided the log at a snapshot that a recovery had replaced, and called the archive invalid. It did the same after two recoveries from one backup, whose sibling
+incarnations also stopped every command without a checkpoint. And `recover` took an unmounted archive for an empty one. My tests had one recovery, and no snapshot in the replaced blocks.
+The case `archive_mixes_logs_after_restore` now has both.
 
 ## Limits
 

@@ -92,6 +92,10 @@ def test_log_resumes_from_an_archive_that_is_ahead_of_the_backup(cluster):
     restore_cluster(cluster)
     error = cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk")
     assert f"the archive of {OBSERVER} reaches" in error
+    cluster.run_command("cluster", "down")
+    unmounted = archive.rename(archive.with_name("unmounted"))
+    assert "holds no archive" in cluster.run_failing_command("recover", VERIFIERS[0], "--accept-risk")
+    unmounted.rename(archive)
     restore_node(cluster, "sequencer-0", "archive", "--allow-gaps")
     resume_log(cluster)
     assert commit_transfer(cluster)["height"] > height

@@ -57,7 +57,7 @@ pub enum ArchiveError {
     UnprovenIncarnation { url: String, incarnation: IncarnationId },
 
     #[error(
-        "the archive {url} holds the unrelated incarnations {incarnations:?}; select one with its checkpoint"
+        "the archive {url} holds the unrelated incarnations {incarnations:?}; write the checkpoint of one to the file `checkpoint` beside the genesis"
     )]
     AmbiguousIncarnation { url: String, incarnations: Vec<IncarnationId> },
 

@@ -1,5 +1,6 @@
 //! Epoch proofs and recovery proofs: one object each, named by its hash. The reader derives their order.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use attestlog_types::epoch::{ChainLink, EpochChain};
@@ -61,9 +62,17 @@ impl Archive {
         let ancestors = BTreeSet::from_iter(
             eligible.iter().flat_map(|chain| chain.get_lineage().iter_incarnations().skip(1)),
         );
-        let latest = Vec::from_iter(
+        let mut latest = Vec::from_iter(
             eligible.into_iter().filter(|chain| !ancestors.contains(&chain.get_incarnation())),
         );
+        // A second recovery from the same backup starts a sibling. Its start time alone is no proof that it runs.
+        latest.sort_by_key(|chain| Reverse(chain.get_lineage().find_last_proposal().map(|it| it.start_us)));
+        let is_known = |chain: &&EpochChain| {
+            chain.get_lineage().find_later_proofs(known_epochs.get_incarnation()).is_ok()
+        };
+        if latest.first().is_some_and(is_known) && !latest[1..].iter().any(is_known) {
+            latest.truncate(1);
+        }
         if latest.len() > 1 {
             let incarnations = latest.iter().map(|chain| chain.get_incarnation()).collect();
             return Err(ArchiveError::AmbiguousIncarnation { url: self.format_url(), incarnations });

@@ -205,8 +205,8 @@ impl LogAccess for TestLog {
             .transpose()
     }
 
-    fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
-        Ok(self.snapshot_heights.clone())
+    fn list_snapshot_heights(&self, heights: std::ops::Range<u64>) -> Result<Vec<u64>> {
+        Ok(self.snapshot_heights.iter().copied().filter(|height| heights.contains(height)).collect())
     }
 }
 

@@ -39,8 +39,13 @@ pub fn unrelated_recoveries_need_a_checkpoint(storage: &TestStorage) {
     let archive = storage.open_archive(&first_log);
     logs.iter().for_each(|log| log.write_backup(&archive));
     assert_error!(first_log.read_archived_blocks(&archive), AmbiguousIncarnation { .. });
+    // Known epochs select the sibling that has started later, and may be outdated if they name the other.
+    assert_eq!(
+        archive.read_epochs(&logs[0].epochs).unwrap().get_incarnation(),
+        logs[0].epochs.get_incarnation()
+    );
+    assert_error!(archive.read_epochs(&logs[1].epochs), AmbiguousIncarnation { .. });
     for log in &logs {
-        assert_error!(archive.read_epochs(&log.epochs), AmbiguousIncarnation { .. });
         let mut epochs = log.create_genesis_epochs();
         epochs.require_checkpoint(log.epochs.get_checkpoint()).unwrap();
         let reader = ArchiveReader::new(&archive, archive.read_epochs(&epochs).unwrap()).unwrap();

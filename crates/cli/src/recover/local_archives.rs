@@ -16,7 +16,7 @@ pub struct LocalArchives<'a> {
     directory: &'a ClusterDirectory,
     known_epochs: &'a EpochChain,
     /// By location, since the nodes share their archives.
-    last_heights: BTreeMap<String, Result<u64>>,
+    last_heights: BTreeMap<String, Result<Option<u64>>>,
 }
 
 impl<'a> LocalArchives<'a> {
@@ -25,11 +25,15 @@ impl<'a> LocalArchives<'a> {
     }
 
     /// Returns the highest block in the archives of the node `name` that no known recovery has replaced, or 0.
-    pub fn find_last_height(&mut self, name: &str) -> Result<u64> {
+    /// A running node reports its archives itself, so they need not exist on this machine.
+    pub fn find_last_height(&mut self, name: &str, is_running: bool) -> Result<u64> {
         list_node_archives(self.directory, name)?.iter().try_fold(0, |max_height, location| {
             let entry = self.last_heights.entry(location.to_string());
             match entry.or_insert_with(|| read_last_height(location, self.known_epochs)) {
-                Ok(height) => Ok(max_height.max(*height)),
+                Ok(None) if !is_running => Err(anyhow!(
+                    "{location} holds no archive; mount it or correct the location, or give up its blocks with --without-archives"
+                )),
+                Ok(height) => Ok(max_height.max(height.unwrap_or(0))),
                 Err(error) => Err(anyhow!(
                     "cannot read its archive, whose blocks --without-archives gives up: {error:#}"
                 )),
@@ -38,17 +42,17 @@ impl<'a> LocalArchives<'a> {
     }
 }
 
-fn read_last_height(location: &Location, known_epochs: &EpochChain) -> Result<u64> {
+/// Returns `None` if `location` holds no archive.
+fn read_last_height(location: &Location, known_epochs: &EpochChain) -> Result<Option<u64>> {
     let genesis = known_epochs.get_genesis();
     match LogFormat::detect(location, genesis.get_cluster_id(), true) {
-        Ok(LogFormat::Segments(path)) => {
-            Ok(ignore_absent_log(open_archive(&path, genesis.clone()))?
-                .map_or(0, |log| log.get_stored_height()))
-        }
+        Ok(LogFormat::Segments(path)) if path.join("segments").exists() => Ok(Some(
+            ignore_absent_log(open_archive(&path, genesis.clone()))?.map_or(0, |log| log.get_stored_height()),
+        )),
         Ok(LogFormat::Objects(archive)) => {
-            Ok(ArchiveReader::new(&archive, archive.read_epochs(known_epochs)?)?.find_last_height()?)
+            Ok(Some(ArchiveReader::new(&archive, archive.read_epochs(known_epochs)?)?.find_last_height()?))
         }
-        Err(ArchiveError::NoArchive { .. }) => Ok(0),
+        Ok(LogFormat::Segments(_)) | Err(ArchiveError::NoArchive { .. }) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

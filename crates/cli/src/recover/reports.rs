@@ -76,7 +76,8 @@ impl Reports {
             let mut replies = BTreeMap::from_iter(runtime.block_on(fetches.join_all()).into_iter().flatten());
             for name in new_names {
                 let reply = replies.remove(&name);
-                reports.running_names.extend(reply.is_some().then(|| name.clone()));
+                let is_running = reply.is_some();
+                reports.running_names.extend(is_running.then(|| name.clone()));
                 let result = match reply {
                     Some(reply) => reply.and_then(|(key, report)| {
                         reports.check_sender(&name, &key, &report).map(|()| Some(report))
@@ -86,7 +87,7 @@ impl Reports {
                 let add_archives = |mut report: NodeReport| {
                     report.archive_height = match exclusions.without_archives {
                         true => 0,
-                        false => report.archive_height.max(archives.find_last_height(&name)?),
+                        false => report.archive_height.max(archives.find_last_height(&name, is_running)?),
                     };
                     Ok(report)
                 };

@@ -1,6 +1,6 @@
 //! Surveys the cluster, and makes a proposal from the result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use attestlog_archive::Location;
@@ -22,6 +22,7 @@ pub struct Session {
     pub survey: Survey,
     addressed_names: Vec<String>,
     running_names: BTreeSet<String>,
+    excludes_archives: bool,
 }
 
 /// Fails if the operator's checkpoint is not in the log of `epochs`.
@@ -70,7 +71,13 @@ impl Session {
         let excluded_names =
             excluded_names.iter().filter(|name| Some(name.as_str()) != own_name).cloned().collect();
         let survey = Survey::new(&known, results, excluded_names);
-        Ok(Self { directory, survey, addressed_names: addresses.into_keys().collect(), running_names })
+        Ok(Self {
+            directory,
+            survey,
+            addressed_names: addresses.into_keys().collect(),
+            running_names,
+            excludes_archives: exclusions.without_archives,
+        })
     }
 
     pub fn is_running(&self, name: &str) -> bool {
@@ -127,10 +134,17 @@ impl Session {
         Ok(kept.create_request(nonces, read_time_us(&self.directory)?))
     }
 
-    /// Looks for lost entries in `replaced_logs`, and in the logs and archives of the excluded nodes.
+    /// Looks for lost entries in `replaced_logs`, and in the excluded logs and archives.
     pub fn summarize(&self, kept: &KeptLog, replaced_logs: &[LocationArgument]) -> Result<Summary> {
         let request = kept.create_request(Vec::new(), read_time_us(&self.directory)?);
         let mut summary = Summary::from_request(&self.directory, &request, replaced_logs)?;
+        if self.excludes_archives {
+            let names = self.directory.list_node_names()?;
+            let archives =
+                names.iter().flat_map(|name| list_node_archives(&self.directory, name).unwrap_or_default());
+            let archives = BTreeMap::from_iter(archives.map(|location| (location.to_string(), location)));
+            archives.values().for_each(|location| _ = summary.add_replaced_log(location));
+        }
         for name in self.survey.get_excluded_names() {
             let data_directory = self.directory.get_data_directory(name).map(Location::Directory);
             for location in data_directory

@@ -68,14 +68,13 @@ pub struct Audit<'a> {
 /// A period has enough entries to pay for loading its state.
 pub fn split_period(source: &Source, whole: Period) -> Result<Vec<Period>> {
     let (mut periods, mut last) = (Vec::new(), whole);
-    for height in source.list_snapshot_heights()? {
-        if height <= last.start.height || height >= last.end.height {
-            continue;
-        }
+    for height in source.list_snapshot_heights(last.start.height + 1..last.end.height)? {
         // The scan of that period names the first height that is wrong.
         let Ok(boundary) = source.read_header(height) else { continue };
         let entry_count = boundary.get_end_position().saturating_sub(last.start.get_end_position());
-        if entry_count >= source.genesis.account_count / ACCOUNTS_PER_ENTRY_BETWEEN_CHECKS {
+        if height > last.start.height
+            && entry_count >= source.genesis.account_count / ACCOUNTS_PER_ENTRY_BETWEEN_CHECKS
+        {
             let next = Period { start: boundary, end: last.end, state_path: None };
             periods.push(Period { end: boundary, ..std::mem::replace(&mut last, next) });
         }

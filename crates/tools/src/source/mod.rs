@@ -9,7 +9,7 @@ mod objects;
 mod segments;
 mod stored;
 
-use std::ops::{Deref, RangeInclusive};
+use std::ops::{Deref, Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
@@ -132,8 +132,8 @@ pub trait LogAccess: Send + Sync {
         Ok(None)
     }
 
-    /// Returns the ascending heights of the stored states that divide the log into days.
-    fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
+    /// Returns the ascending heights of the stored states within `heights`, which divide the log into days.
+    fn list_snapshot_heights(&self, _heights: Range<u64>) -> Result<Vec<u64>> {
         Ok(Vec::new())
     }
 

@@ -1,12 +1,13 @@
 //! Reads an archive of objects, in a bucket or a directory.
 
 use std::collections::HashSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use attestlog_archive::{Archive, ArchiveError, ArchiveReader, ArchivedState, SnapshotName};
+use attestlog_storage::truncate_links;
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::stored_proof::StoredProof;
@@ -71,6 +72,17 @@ impl ObjectAccess {
             read_chunk: Box::new(move |index| {
                 state.read_chunk(index).map_err(|error| self.convert_error(height..=height, error))
             }),
+        }
+    }
+
+    /// Checks that an auditor who has only the genesis and a checkpoint can verify the last block.
+    fn check_own_links(&self) -> Result<(), ArchiveError> {
+        let epochs = self.reader.get_epochs();
+        match ArchiveReader::open_with_own_links(self.archive, epochs) {
+            Err(ArchiveError::AmbiguousIncarnation { .. }) => {
+                self.archive.read_back_links(&truncate_links(epochs.clone(), *self.heights.end()))
+            }
+            result => result.map(drop),
         }
     }
 
@@ -163,22 +175,23 @@ impl LogAccess for ObjectAccess {
         Ok(state.map(|state| self.offer_state(state)))
     }
 
-    fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
-        Ok(self.list_snapshots(u64::MAX)?.iter().rev().map(|name| name.height).collect())
+    /// Only its manifest shows whether a recovery has replaced a snapshot.
+    fn list_snapshot_heights(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+        let names =
+            self.list_snapshots(u64::MAX)?.into_iter().rev().filter(|name| heights.contains(&name.height));
+        self.reader.iter_snapshots(names).map(|state| Ok(state?.finality.header.height)).collect()
     }
 
     /// A batch has verified its objects whole, so only links and snapshots remain.
     fn verify_checksums(&self, heights: RangeInclusive<u64>, is_cancelled: &AtomicBool) -> Result<()> {
         if heights.end() == self.heights.end() {
-            ArchiveReader::open_with_own_links(self.archive, self.reader.get_epochs()).map_err(|error| {
-                match error {
-                    ArchiveError::Unavailable { .. } => anyhow::Error::from(error),
-                    error => InvalidLog::new(
-                        *heights.end(),
-                        format!("a proof in links/ is missing or damaged: {error}"),
-                    )
-                    .into(),
-                }
+            self.check_own_links().map_err(|error| match error {
+                ArchiveError::Unavailable { .. } => anyhow::Error::from(error),
+                error => InvalidLog::new(
+                    *heights.end(),
+                    format!("a proof in links/ is missing or damaged: {error}"),
+                )
+                .into(),
             })?;
         }
         let mut verified_chunks = HashSet::new();
