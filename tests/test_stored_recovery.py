@@ -104,3 +104,20 @@ def test_backup_recovers_the_cluster_again(cluster, backup_name, entry_count):
     check_payments(cluster, SURVIVING_PAYMENTS[:entry_count])
     cluster.run_command("cluster", "down")
     assert [audit_log(cluster, "--node", name) for name in NODE_NAMES] == [entry_count + 1] * len(NODE_NAMES)
+
+
+def test_segments_above_the_manifest_of_an_archive_are_kept(cluster):
+    """A release wrote the manifest after each segment, so a crash left an earlier one."""
+    archive, backup = (cluster.directory / ARTIFACTS / name for name in ["archive", "backup-after-recovery"])
+    height = cluster.run_json("audit", "--archive", archive)["height"]
+    shutil.copy(backup / "manifest", archive)
+    assert cluster.run_json("audit", "--archive", archive)["height"] < height
+    write_settings(cluster, archive)
+    shutil.rmtree(cluster.directory / "data")
+    for name in NODE_NAMES:
+        cluster.run_command("restore", name, "--input", backup)
+    assert cluster.run_json("archive", "import", "--input", archive, "--archive=objects")["ranges"] == [[1, height]]
+    assert f"reaches height {height}" in cluster.run_failing_command("recover", "--accept-risk")
+    shutil.rmtree(cluster.directory / "data" / OBSERVER)
+    assert cluster.run_json("restore", OBSERVER, "--input", archive)["height"] == height
+    assert cluster.run_json("recover", "--accept-risk")["height"] == height
