@@ -479,7 +479,9 @@ class OperatorSequence:
         while not report["is_complete"]:
             name = names.pop()
             self.run_command("cluster", "stop", name)
-            report = json.loads(self.run_command("recover", name, "--accept-risk", "--json"))
+            # The nodes name the archive before any of them writes it.
+            options = [] if (self.archive / "archive.json").exists() else ["--without-archives"]
+            report = json.loads(self.run_command("recover", name, "--accept-risk", "--json", *options))
             # It may also name the nodes that the latest epoch removed.
             assert not self.members.keys() & report["unreachable_nodes"], f"recover omits running nodes: {report}"
             heights.append(report["height"])

@@ -108,7 +108,7 @@ def test_backup_recovers_the_cluster_again(cluster, backup_name, entry_count):
 
 def test_segments_above_the_manifest_of_an_archive_are_kept(cluster):
     """A release wrote the manifest after each segment, so a crash left an earlier one."""
-    archive, backup = (cluster.directory / ARTIFACTS / name for name in ["archive", "backup-after-recovery"])
+    archive, backup = (cluster.directory / ARTIFACTS / name for name in ["archive", "backup-before-recovery"])
     height = cluster.run_json("audit", "--archive", archive)["height"]
     shutil.copy(backup / "manifest", archive)
     assert cluster.run_json("audit", "--archive", archive)["height"] < height

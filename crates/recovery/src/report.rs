@@ -25,6 +25,8 @@ pub struct NodeReport {
     pub executable_ranges: Vec<RangeInclusive<u64>>,
     /// The last height in the archive of a running node, or 0.
     pub archive_height: u64,
+    /// A running node has an archive that `archive_height` omits, because it could not list it.
+    pub has_unlisted_archive: bool,
     pub fork_height: Option<u64>,
     /// Whether a verifier with this disk is neither amnesiac nor stopped by an approval.
     pub can_vote: bool,
@@ -49,7 +51,8 @@ impl NodeReport {
                 byte_count += bytes.len();
                 byte_count <= Self::MAX_BLOCK_BYTES
             });
-        let mut executable_ranges = reader.read_holdings().held_ranges;
+        let holdings = reader.read_holdings_with_archives();
+        let mut executable_ranges = holdings.held_ranges;
         executable_ranges.push(0..=reader.find_loadable_height().unwrap_or(header.height));
         Ok(Self {
             links: epochs.get_links(0),
@@ -61,6 +64,7 @@ impl NodeReport {
             blocks: blocks.collect(),
             executable_ranges,
             archive_height: reader.get_archive_height(),
+            has_unlisted_archive: holdings.has_unlisted_archive,
             fork_height: reader.get_fork_height(),
             can_vote: can_vote(&state, incarnation),
             disk_nonce: read_disk_nonce(&state),

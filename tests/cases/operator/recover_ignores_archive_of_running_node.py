@@ -10,6 +10,7 @@ import shutil
 from case_support import IS_CONTROL, run_case, wait_until
 from hosts_support import start_hosts
 from operator_support import Load
+from retention_settings import format_archives
 
 OBSERVER = "observer-0"
 
@@ -37,7 +38,18 @@ def find_faults():
         hosts.kill_processes(hosts.processes)
         print(f"payment at height {payment['height']}; the archive passes its audit up to {get_archive_height()}")
         hosts.restore_nodes(nodes, "backup")
-        hosts.start_processes(nodes)
+        unmounted = archive.rename(cluster.root / "unmounted")
+        hosts.start_processes([name for name in nodes if name != OBSERVER])
+        settings = settings_path.read_text()
+        settings_path.write_text(format_archives([archive]))
+        hosts.start_processes([OBSERVER])
+        result = hosts.run_command("verifier-0", "recover", "propose", "--output=unused.json", check=False)
+        if "cannot list an archive" not in result.stderr:
+            return [f"recover passes over the unmounted archive of {OBSERVER}: {result.stdout} {result.stderr}"]
+        hosts.kill_processes([OBSERVER])
+        unmounted.rename(archive)
+        settings_path.write_text(settings)
+        hosts.start_processes([OBSERVER])
         for name in cluster.list_nodes("verifier")[:3]:
             if IS_CONTROL:
                 shutil.copytree(settings_path.parent, hosts.get_directory(name) / "nodes" / OBSERVER)

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use attestlog_archive::{ArchiveError, ArchiveReader, Location};
 use attestlog_config::ClusterDirectory;
+use attestlog_recovery::NodeReport;
 use attestlog_storage::open_archive;
 use attestlog_tools::LogFormat;
 use attestlog_types::epoch::EpochChain;
@@ -25,12 +26,18 @@ impl<'a> LocalArchives<'a> {
     }
 
     /// Returns the highest block in the archives of the node `name` that no known recovery has replaced, or 0.
-    /// A running node reports its archives itself, so they need not exist on this machine.
-    pub fn find_last_height(&mut self, name: &str, is_running: bool) -> Result<u64> {
-        list_node_archives(self.directory, name)?.iter().try_fold(0, |max_height, location| {
+    /// If the `running_report` covers them all, they need not exist on this machine.
+    pub fn find_last_height(&mut self, name: &str, running_report: Option<&NodeReport>) -> Result<u64> {
+        let is_reported = running_report.is_some_and(|report| !report.has_unlisted_archive);
+        let locations = list_node_archives(self.directory, name)?;
+        ensure!(
+            is_reported || running_report.is_none() || !locations.is_empty(),
+            "it cannot list an archive, which its status names; repair that, or give up its blocks with --without-archives"
+        );
+        locations.iter().try_fold(running_report.map_or(0, |report| report.archive_height), |max_height, location| {
             let entry = self.last_heights.entry(location.to_string());
             match entry.or_insert_with(|| read_last_height(location, self.known_epochs)) {
-                Ok(None) if !is_running => Err(anyhow!(
+                Ok(None) if !is_reported => Err(anyhow!(
                     "{location} holds no archive; mount it or correct the location, or give up its blocks with --without-archives"
                 )),
                 Ok(height) => Ok(max_height.max(height.unwrap_or(0))),

@@ -66,10 +66,16 @@ impl Reports {
                 let Some(addresses) = reports.addresses.get(name).cloned() else { continue };
                 let is_verifier =
                     reports.members.iter().any(|it| it.name == *name && it.role == Role::Verifier);
+                // A verifier stores its nonce, and a node lists its archives, just after its start.
+                let needs_archives = !exclusions.without_archives;
+                let is_complete = move |report: &NodeReport| {
+                    (!is_verifier || report.disk_nonce.is_some())
+                        && !(needs_archives && report.has_unlisted_archive)
+                };
                 let reply_timeout =
                     if exclusions.without.contains(name) { CONNECT_TIMEOUT } else { REPLY_TIMEOUT };
                 let fetch =
-                    fetch_report(addresses, genesis.clone(), keys.clone(), is_verifier, reply_timeout);
+                    fetch_report(addresses, genesis.clone(), keys.clone(), is_complete, reply_timeout);
                 let name = name.clone();
                 fetches.spawn_on(async move { Some((name, fetch.await?)) }, runtime.handle());
             }
@@ -87,7 +93,7 @@ impl Reports {
                 let add_archives = |mut report: NodeReport| {
                     report.archive_height = match exclusions.without_archives {
                         true => 0,
-                        false => report.archive_height.max(archives.find_last_height(&name, is_running)?),
+                        false => archives.find_last_height(&name, is_running.then_some(&report))?,
                     };
                     Ok(report)
                 };
@@ -148,7 +154,7 @@ async fn fetch_report(
     addresses: NodeAddresses,
     genesis: Arc<Genesis>,
     keys: Arc<Vec<SigningKey>>,
-    is_verifier: bool,
+    is_complete: impl Fn(&NodeReport) -> bool,
     reply_timeout: Duration,
 ) -> Option<Result<(PublicKey, NodeReport)>> {
     let mut last_result = Err(anyhow!("it does not answer within {} s", reply_timeout.as_secs()));
@@ -169,10 +175,7 @@ async fn fetch_report(
                     borsh::from_slice::<Result<NodeReport, String>>(&bytes)?.map_err(anyhow::Error::msg)?,
                 ))
             });
-            // A verifier stores its nonce just after its start.
-            if is_rejected
-                || last_result.as_ref().is_ok_and(|(_, it)| !is_verifier || it.disk_nonce.is_some())
-            {
+            if is_rejected || last_result.as_ref().is_ok_and(|(_, it)| is_complete(it)) {
                 return true;
             }
             sleep(RETRY_DELAY).await;

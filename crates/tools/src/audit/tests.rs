@@ -227,7 +227,11 @@ fn resumed_audit_continues_each_depth_from_its_own_height() {
 fn resumed_audit_exposes_a_replaced_log_and_a_later_forgery() {
     let cluster = create_cluster();
     let log = TestLog::generate(&cluster, BLOCK_COUNT);
-    let forged = forge_log(&cluster, |height, parts| parts.state_root.0[0] ^= u8::from(height >= 8));
+    let forged = forge_log(&cluster, |height, parts| {
+        if height == 8 {
+            parts.results.fill(ResultCode::Committed);
+        }
+    });
     for (audited_height, options, expected) in [(9, CHAIN_ONLY, 9), (6, REPLAY, 8)] {
         let directory = tempfile::tempdir().unwrap();
         let options = AuditOptions { resume: Some(directory.path().join("audit.json")), ..options };
