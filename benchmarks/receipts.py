@@ -9,6 +9,7 @@ from .servers import Variant
 
 HISTORY_COLUMNS = "row,id,sent_us,finished_us,status,reason,position,height"
 LOG_COLUMNS = "position,height,id,debit,credit,amount,status,reason,"
+EXPORT_TIMEOUT_SECONDS = 900
 UNRESOLVED_STATUSES = ("pending", "unknown")
 
 
@@ -56,7 +57,10 @@ def check_receipts(variant: Variant, directory: Path, history_paths: list[Path])
         return 0, []
     log_path = directory / "log.csv"
     command = [str(variant.binary), "export", "transfers", "--dir", str(directory), "--output", str(log_path)]
-    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    try:
+        result = subprocess.run(command, capture_output=True, text=True, check=False, timeout=EXPORT_TIMEOUT_SECONDS)
+    except subprocess.TimeoutExpired:
+        return 0, [f"export transfers did not end within {EXPORT_TIMEOUT_SECONDS} s"]
     if result.returncode != 0:
         return 0, [f"export transfers failed: {result.stderr[-300:]}"]
     results = []

@@ -2,7 +2,7 @@
 //!
 //! A lag is reported, which shortens the term. In a slow cluster that only lowers the rate further.
 
-use super::limits::{MAX_LAG_US, OVERLOAD_MEMORY_US};
+use super::limits::MAX_LAG_US;
 
 #[derive(Default)]
 pub(super) struct StreamLag {
@@ -10,26 +10,16 @@ pub(super) struct StreamLag {
     wait_us: u64,
     /// How far it has fallen behind that rate while its window held envelopes back.
     deficit_us: u64,
-    /// The length of the current own term so far.
-    term_us: u64,
-    /// For how much longer the deficit blames no leader, because the last own term did not clear it either.
-    overload_us: u64,
 }
 
 impl StreamLag {
     /// `is_held_back` says whether envelopes waited for a full window during `elapsed_us`.
-    pub fn advance_time(&mut self, elapsed_us: u64, is_held_back: bool, is_leading: bool) {
+    pub fn advance_time(&mut self, elapsed_us: u64, is_held_back: bool) {
         self.wait_us += elapsed_us;
         self.deficit_us = match is_held_back {
             true => (self.deficit_us + elapsed_us).min(2 * MAX_LAG_US),
             false => self.deficit_us.saturating_sub(elapsed_us),
         };
-        self.overload_us = self.overload_us.saturating_sub(elapsed_us);
-        if is_leading {
-            self.term_us += elapsed_us;
-        } else if std::mem::take(&mut self.term_us) >= MAX_LAG_US {
-            self.overload_us = u64::from(is_held_back) * OVERLOAD_MEMORY_US;
-        }
     }
 
     /// The closed batches would have taken `repaid_us` at the promised rate, and the oldest open one has waited `wait_us`.
@@ -40,7 +30,7 @@ impl StreamLag {
 
     /// `elapsed_us` have passed since `advance_time`. A short wait proves little while a small window holds the rest back.
     pub fn get_lag_us(&self, elapsed_us: u64) -> u64 {
-        (self.wait_us + elapsed_us).max(u64::from(self.overload_us == 0) * self.deficit_us)
+        (self.wait_us + elapsed_us).max(self.deficit_us)
     }
 }
 
@@ -49,15 +39,9 @@ mod tests {
     use super::*;
 
     /// Serves the stream for `duration_ms` at `rate_percent` of the promised rate. Its oldest batch always waits `wait_ms`.
-    fn serve_stream(
-        lag: &mut StreamLag,
-        duration_ms: u64,
-        rate_percent: u64,
-        wait_ms: u64,
-        is_leading: bool,
-    ) -> u64 {
+    fn serve_stream(lag: &mut StreamLag, duration_ms: u64, rate_percent: u64, wait_ms: u64) -> u64 {
         for _ in 0..duration_ms {
-            lag.advance_time(1_000, true, is_leading);
+            lag.advance_time(1_000, true);
             lag.record_service(10 * rate_percent, 1_000 * wait_ms);
         }
         lag.get_lag_us(0) / 1_000
@@ -65,18 +49,12 @@ mod tests {
 
     #[test]
     fn wait_counts_only_below_the_promised_rate() {
-        let lags_ms =
-            [0, 150].map(|percent| serve_stream(&mut StreamLag::default(), 600, percent, 600, false));
+        let lags_ms = [0, 150].map(|percent| serve_stream(&mut StreamLag::default(), 600, percent, 600));
         assert_eq!(lags_ms, [600, 0]);
     }
 
     #[test]
-    fn deficit_is_ignored_for_ten_seconds_after_a_whole_own_term_with_a_backlog() {
-        let mut lag = StreamLag::default();
-        let periods =
-            [(2_000, false), (100, true), (100, false), (400, true), (9_000, false), (1_001, false)];
-        let lags_ms =
-            periods.map(|(duration_ms, is_leading)| serve_stream(&mut lag, duration_ms, 50, 200, is_leading));
-        assert_eq!(lags_ms, [799, 799, 799, 799, 200, 799]);
+    fn deficit_counts_although_the_wait_is_short() {
+        assert_eq!(serve_stream(&mut StreamLag::default(), 1_000, 50, 200), 500);
     }
 }

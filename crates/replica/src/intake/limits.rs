@@ -19,8 +19,6 @@ pub(super) const TARGET_LATENCY_US: u64 = 120_000;
 pub(super) const MAX_TARGET_LATENCY_US: u64 = 220_000;
 /// A stream is reported once it is this far behind, even if every block has served it.
 pub(super) const MAX_LAG_US: u64 = 400_000;
-/// An own term that ends with a backlog shows for this long that the cluster is slow. It spans a cycle of an overload's terms.
-pub(super) const OVERLOAD_MEMORY_US: u64 = 10_000_000;
 /// A new leader has this long to clear an inherited lag. A report after it still ends a short term on time.
 pub(super) const NEW_VIEW_GRACE_US: u64 = 300_000;
 /// A sequencer whose stream has waited this long gives it priority, for twice as long.

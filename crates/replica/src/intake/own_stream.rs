@@ -97,7 +97,7 @@ impl OwnStream {
             false => 0,
         };
         self.led_us += u64::from(self.is_leading) * elapsed_us;
-        self.lag.advance_time(elapsed_us, has_queue && self.get_room() == 0, self.is_leading);
+        self.lag.advance_time(elapsed_us, has_queue && self.get_room() == 0);
     }
 
     pub fn get_position(&self) -> StreamPosition {
