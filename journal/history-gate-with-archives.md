@@ -51,4 +51,7 @@ The handover check is deleted. The ledger already requires that more than half o
 | `storage/empty_archive_backfill_fills_disk`, limit 42 MiB | The pause of a backfill of expired blocks was a polled flag, and the segments reached 79 MiB. Checked after each import, they reached 57, since two segments of 20 MiB are always in passage. | The limit is checked at once, and expired blocks are imported 6 MiB at a time. |
 | `tests/test_archive_faults.py`, seed 1 | A pass listed the archive twice and then read back two objects. With an object a second, a restored node never drained its backlog, and stopped pruning. | A batch is limited in bytes, up to 32 objects. |
 
+A second reading found that the first start with archives accepted the loss of everything below a still empty archive, although an observer held those blocks or was about to copy them. Such an entry now waits for every member's
+statement, and is withdrawn as the archives list its heights.
+
 The simulator's nodes only discard. Archives in the gate are covered by `crates/catchup/tests/catch_up/history_gate.rs` and by real processes.

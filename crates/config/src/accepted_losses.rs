@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use attestlog_types::holdings::subtract_ranges;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterDirectory, files};
@@ -16,13 +17,16 @@ struct LossFile {
     losses: Vec<Loss>,
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 struct Loss {
     first_height: u64,
     last_height: u64,
     /// A time by which the log had reached `last_height`. Later blocks at these heights follow a restore.
     final_timestamp_us: Option<u64>,
+    /// The node has recorded it, and not the operator.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_automatic: bool,
 }
 
 impl ClusterDirectory {
@@ -71,10 +75,58 @@ impl ClusterDirectory {
         heights: RangeInclusive<u64>,
         final_timestamp_us: u64,
     ) -> Result<()> {
+        self.add_loss(name, heights, final_timestamp_us, false)
+    }
+
+    /// Like [`Self::add_accepted_loss`], for a loss that [`Self::withdraw_automatic_losses`] may end.
+    pub fn add_automatic_loss(
+        &self,
+        name: &str,
+        heights: RangeInclusive<u64>,
+        final_timestamp_us: u64,
+    ) -> Result<()> {
+        self.add_loss(name, heights, final_timestamp_us, true)
+    }
+
+    fn add_loss(
+        &self,
+        name: &str,
+        heights: RangeInclusive<u64>,
+        timestamp_us: u64,
+        is_automatic: bool,
+    ) -> Result<()> {
         let (mut file, (first_height, last_height)) = (self.read_loss_file(name)?, heights.into_inner());
-        file.losses.retain(|loss| loss.first_height < first_height || loss.last_height > last_height);
-        file.losses.push(Loss { first_height, last_height, final_timestamp_us: Some(final_timestamp_us) });
+        file.losses.retain(|loss| {
+            loss.first_height < first_height
+                || loss.last_height > last_height
+                || (is_automatic && !loss.is_automatic)
+        });
+        file.losses.push(Loss {
+            first_height,
+            last_height,
+            final_timestamp_us: Some(timestamp_us),
+            is_automatic,
+        });
         files::write_toml(&self.get_accepted_losses_path(name), &file)
+    }
+
+    /// Durably removes `found_ranges` from the losses that the node has recorded itself.
+    pub fn withdraw_automatic_losses(&self, name: &str, found_ranges: &[RangeInclusive<u64>]) -> Result<()> {
+        let file = self.read_loss_file(name)?;
+        let split_loss = |loss: Loss| {
+            let excluded = found_ranges.iter().filter(|_| loss.is_automatic).cloned();
+            let ranges = subtract_ranges([loss.first_height..=loss.last_height], excluded).into_iter();
+            ranges.map(move |heights| Loss {
+                first_height: *heights.start(),
+                last_height: *heights.end(),
+                ..loss
+            })
+        };
+        let losses = Vec::from_iter(file.losses.iter().copied().flat_map(split_loss));
+        if losses == file.losses {
+            return Ok(());
+        }
+        files::write_toml(&self.get_accepted_losses_path(name), &LossFile { losses })
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use attestlog_config::files;
+use attestlog_types::holdings::subtract_ranges;
 use attestlog_types::record::DiskCondition;
 
 use crate::shared::Shared;
@@ -30,24 +31,26 @@ fn find_discarded_height(shared: &Shared, has_archives: bool, disk: DiskConditio
     Ok((has_archives && !has_marker).then_some(height))
 }
 
-/// Accepts the loss of the heights up to `discarded_height` that precede the archives. Returns false until they are listed.
+/// Accepts the loss of the heights up to `discarded_height` that precede the archives, as far as no member holds them.
+/// Returns false while some are neither accepted nor archived.
 fn record_discarded_heights(shared: &Shared, name: &str, discarded_height: u64) -> Result<bool> {
     let reader = shared.replica.chain.get_reader();
     let archived = reader.get_archived_heights();
     if discarded_height > 0 && !archived.is_complete {
         return Ok(false);
     }
-    let height = archived
-        .stored
-        .first()
-        .map_or(discarded_height, |it| discarded_height.min(it.start().saturating_sub(1)));
-    if height > 0 {
-        shared.directory.add_accepted_loss(name, 1..=height, reader.get_final_header().timestamp_us)?;
-        tracing::warn!(
-            "accepted the loss of heights 1 to {height}, which this node pruned before it had archives"
-        );
+    let first_archived_height = archived.stored.first().map_or(u64::MAX, |heights| *heights.start());
+    let unarchived = 1..=discarded_height.min(first_archived_height.saturating_sub(1));
+    let open_ranges = subtract_ranges([unarchived], reader.get_accepted_losses());
+    let held_ranges = subtract_ranges(open_ranges.clone(), reader.get_gap_assessment().unobtainable_ranges);
+    for heights in subtract_ranges(open_ranges, held_ranges.clone()) {
+        tracing::warn!(?heights, "accepting the loss of blocks that this node pruned before it had archives");
+        shared.directory.add_automatic_loss(name, heights, reader.get_final_header().timestamp_us)?;
     }
-    files::write_file(&shared.data_directory.join(ARCHIVING_MARKER_NAME), "").map(|()| true)
+    if held_ranges.is_empty() {
+        files::write_file(&shared.data_directory.join(ARCHIVING_MARKER_NAME), "")?;
+    }
+    Ok(held_ranges.is_empty())
 }
 
 /// Fails if the file is invalid now. A later invalid version is reported once and ignored.
@@ -70,6 +73,8 @@ pub fn watch_accepted_losses(
                 .set_maintenance_problem("recording the discarded heights", cause);
         }
         let reader = shared.replica.chain.get_reader();
+        // A writer may still be copying an older archive that this node cannot see.
+        shared.directory.withdraw_automatic_losses(&name, &reader.get_archived_heights().stored)?;
         // After a failed read, the next poll compares again.
         let find_height =
             |height, timestamp_us| reader.find_last_common_height(height, timestamp_us).unwrap_or(height);

@@ -131,6 +131,10 @@ impl LogReader {
         Ok(range.map_or(0, |range| range.last_height.min(later_height - 1)))
     }
 
+    pub fn get_gap_assessment(&self) -> GapAssessment {
+        self.log.state.read().policy.gaps.clone()
+    }
+
     pub fn set_gap_assessment(&self, gaps: GapAssessment) {
         self.log.state.write().policy.gaps = gaps;
     }
