@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from urllib.parse import quote
 
 import pytest
 from harness_cluster import sign_envelope
@@ -62,6 +63,45 @@ def test_retry_has_a_receipt_that_binds_the_key(cluster):
     assert verify_key("--idempotency-key=order-17").returncode == 0
     assert "idempotency key" in verify_key("--idempotency-key=order-18").stderr
     assert "idempotency key" in verify_key("--idempotency-key=order-17", "--key-namespace=other").stderr
+
+
+def look_up_key(cluster, key, query="", token=None):
+    """Returns the status code and the reply of the gateway that has not paid."""
+
+    def try_lookup():
+        path = f"/v1/idempotency-keys/{quote(key, safe='')}{query}"
+        status_code, _, reply = cluster.send_raw_request(SECOND_GATEWAY, path, token=token)
+        return status_code not in (429, 503) and (status_code, json.loads(reply))
+
+    return wait_until(try_lookup, f"the gateway reads the key {key!r}")
+
+
+@pytest.mark.parametrize(("group_count", "balance", "exit_code"), [(1, 1000, 0), (40, 5000, 0), (2, 150, 1)])
+def test_lookup_of_a_key_returns_the_first_results_and_binds_nothing(cluster, group_count, balance, exit_code):
+    key = f"orders/{group_count}?a=%20 #+"
+    payment = make_payment(open_wallet(cluster, ISSUER, balance)) * group_count
+    assert look_up_key(cluster, key)[0] == 404
+    assert "not bound" in cluster.run_failing_command("lookup-key", key)
+    results = pay(cluster, payment, key)
+    assert pay(cluster, payment, key) == results == look_up_key(cluster, key)[1]["results"]
+    proven_results = look_up_key(cluster, key, "?receipts=true")[1]["results"]
+    assert [result["entry"]["amount"] for result in proven_results] == ["100", "1"] * group_count
+    command = cluster.try_command("lookup-key", key, "--json")
+    printed_positions = [result["position"] for result in json.loads(command.stdout)["results"]]
+    assert (command.returncode, printed_positions) == (exit_code, [result["position"] for result in results])
+
+
+def test_lookup_of_a_key_needs_its_namespace_and_the_read_scope(cluster):
+    def create_token(name, *options):
+        return cluster.run_json("token", "create", name, *options)["token"]
+
+    token = create_token("key-reader", "--scopes=read,submit", "--key-namespace=readers")
+    results = pay(cluster, make_payment(open_wallet(cluster, ISSUER, 1000)), "private", token=token)
+    assert look_up_key(cluster, "private", token=token)[1]["results"] == results
+    assert cluster.run_json("lookup-key", "private", "--key-namespace=readers")["results"][0]["id"] == results[0]["id"]
+    assert look_up_key(cluster, "private")[0] == 404
+    assert look_up_key(cluster, "private", token=create_token("key-monitor", "--scopes=monitor"))[0] == 403
+    assert look_up_key(cluster, "k" * 256)[0] == 400
 
 
 def test_other_content_is_a_conflict(cluster):

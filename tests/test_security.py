@@ -75,7 +75,8 @@ def test_every_operation_needs_a_valid_token(cluster, server):
     with expect_no_entries(cluster):
         for token in ["", "wrong", cluster.token[:-1], cluster.token + "0", stored_hash]:
             for path, body in list_requests(cluster):
-                is_served = server == "gateway" or not (path in SUBMIT_PATHS or path.endswith(("/statement", "/renew")))
+                is_gateway_read = path.endswith(("/statement", "/renew", "/idempotency-keys/1"))
+                is_served = server == "gateway" or not (path in SUBMIT_PATHS or is_gateway_read)
                 status_code = cluster.send_raw_request(server, path, body, token)[0]
                 assert status_code in ([401] if is_served else [401, 404, 405]), (path, token)
 

@@ -65,7 +65,7 @@ impl Problem {
         Self { r#type, ..self }
     }
 
-    pub(crate) fn with_height(self, height: u64) -> Self {
+    pub fn with_height(self, height: u64) -> Self {
         Self { height: Some(height), ..self }
     }
 }

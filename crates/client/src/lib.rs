@@ -51,7 +51,7 @@ pub use freshness::{
 pub use outcome::{LookupResult, Outcome, PendingCause, Receipt};
 pub use reader::{
     AccountRead, AccountsProof, BlockBatch, BlockCursor, BlockStream, HistoryOrder, HistoryPage,
-    HistoryQuery, HoldRead, NodeTransport, PastBalance, Reader, VerifiedManifest,
+    HistoryQuery, HoldRead, KeyRead, NodeTransport, PastBalance, Reader, VerifiedManifest,
 };
 pub use renewal::{RenewalError, check_receipt_in_log, renew_receipt};
 pub use stored_operations::{deserialize_operations, serialize_operations};

@@ -6,6 +6,7 @@ mod epoch_activation;
 mod failures;
 mod health;
 mod height_waits;
+mod keys;
 mod metrics;
 mod permissions;
 mod proofs;
@@ -27,7 +28,7 @@ use axum::Router;
 pub use command::{GatewayArguments, run_gateway};
 pub use health::GatewayHealth;
 use metrics::Metrics;
-use reads::VerifiedReads;
+use reads::{ReadState, VerifiedReads};
 
 /// Returns the gateway's routes. `authorizer` returns the grant of a valid token.
 pub fn create_gateway_router(
@@ -41,8 +42,10 @@ pub fn create_gateway_router(
     let reads = VerifiedReads::start(reader, metrics.clone(), health.clone());
     let api_state = ApiState::new(genesis, reads.clone(), authorizer);
     let submit_routes = submit::create_submit_routes(api_state.clone(), submitter, health, metrics.clone());
+    let read_state = ReadState { api_state: api_state.clone(), reads };
     let routes = submit_routes
-        .merge(statements::create_statement_routes(api_state.clone(), reads))
+        .merge(keys::create_key_routes(read_state.clone()))
+        .merge(statements::create_statement_routes(read_state))
         .merge(renewal::create_renewal_routes(api_state.clone()));
     create_extended_router(api_state, routes, move |status| metrics.count_response(status))
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use attestlog_api::scheduling::find_party;
-use attestlog_api::{BlockPage, IdState, LookupReply, QueryService, async_trait};
+use attestlog_api::{ApiState, BlockPage, IdState, LookupReply, QueryService, async_trait};
 use attestlog_client::{AccountsProof, LookupResult, Reader, Receipt};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::health::{HealthProblem, NodeSummary, ProblemKind};
@@ -22,6 +22,19 @@ use crate::renewal::renew_header;
 use crate::status::{read_node_summaries, read_status};
 
 const FENCE_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The state of the read routes that only a gateway has.
+#[derive(Clone)]
+pub(crate) struct ReadState {
+    pub api_state: ApiState,
+    pub reads: Arc<VerifiedReads>,
+}
+
+impl AsRef<ApiState> for ReadState {
+    fn as_ref(&self) -> &ApiState {
+        &self.api_state
+    }
+}
 
 pub(crate) struct VerifiedReads {
     /// Runs no round: the routes have run one, or the caller has passed `min_height`.

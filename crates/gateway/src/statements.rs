@@ -1,12 +1,10 @@
 //! Statements that a quorum has signed. Only a gateway collects the signatures.
 
-use std::sync::Arc;
-
 use attestlog_api::access::{ReadAccess, TokenAccess};
 use attestlog_api::extract::{PathParameter, QueryParameters};
 use attestlog_api::json::{StatementDocument, encode_epoch_proofs};
 use attestlog_api::scheduling::{Party, run_as_party};
-use attestlog_api::{ApiState, Problem, ReadClass, acquire_read_slot, serve_within_share};
+use attestlog_api::{Problem, ReadClass, acquire_read_slot, serve_within_share};
 use attestlog_types::TransferId;
 use attestlog_types::statement::Subject;
 use attestlog_types::wire::QueryError;
@@ -18,28 +16,14 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::reads::VerifiedReads;
+use crate::reads::ReadState;
 
-struct SharedState {
-    api_state: ApiState,
-    reads: Arc<VerifiedReads>,
-}
-
-#[derive(Clone)]
-struct StatementState(Arc<SharedState>);
-
-impl AsRef<ApiState> for StatementState {
-    fn as_ref(&self) -> &ApiState {
-        &self.0.api_state
-    }
-}
-
-pub(crate) fn create_statement_routes(api_state: ApiState, reads: Arc<VerifiedReads>) -> OpenApiRouter {
+pub(crate) fn create_statement_routes(state: ReadState) -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(get_account_statement))
         .routes(routes!(get_hold_statement))
-        .route_layer(from_fn_with_state(api_state.clone(), serve_within_share))
-        .with_state(StatementState(Arc::new(SharedState { api_state, reads })))
+        .route_layer(from_fn_with_state(state.api_state.clone(), serve_within_share))
+        .with_state(state)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -59,7 +43,7 @@ struct StatementParameters {
 async fn get_account_statement(
     TokenAccess(grant): TokenAccess,
     _: ReadAccess,
-    State(state): State<StatementState>,
+    State(state): State<ReadState>,
     PathParameter(id): PathParameter<u64>,
     QueryParameters(parameters): QueryParameters<StatementParameters>,
 ) -> Result<Json<StatementDocument>, Problem> {
@@ -73,21 +57,21 @@ async fn get_account_statement(
 async fn get_hold_statement(
     TokenAccess(grant): TokenAccess,
     _: ReadAccess,
-    State(state): State<StatementState>,
+    State(state): State<ReadState>,
     PathParameter(id): PathParameter<TransferId>,
     QueryParameters(parameters): QueryParameters<StatementParameters>,
 ) -> Result<Json<StatementDocument>, Problem> {
     state.read_document(grant.origin, Subject::Hold(id), parameters).await
 }
 
-impl StatementState {
+impl ReadState {
     async fn read_document(
         &self,
         party: Party,
         subject: Subject,
         parameters: StatementParameters,
     ) -> Result<Json<StatementDocument>, Problem> {
-        let reader = self.0.reads.prepare_reader(parameters.min_height).await?;
+        let reader = self.reads.prepare_reader(parameters.min_height).await?;
         let _slot = run_as_party(party, acquire_read_slot(ReadClass::Statement)).await?;
         let statement = reader.read_statement(subject).await.map_err(QueryError::from)?;
         let mut document = StatementDocument::new(&statement).expect("the subject is an account or a hold");

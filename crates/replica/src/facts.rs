@@ -37,6 +37,7 @@ fn read_fact(ledger: &Ledger, subject: Subject, height: u64) -> Result<Fact, Rea
     Ok(match subject {
         Subject::Account(id) => Fact::Account { id, state: ledger.read_account_state(id, height)? },
         Subject::Hold(id) => Fact::Hold { id, hold: ledger.read_hold(id, height)? },
+        Subject::Key(key) => Fact::Key { key, position: ledger.read_key_position(key, height)? },
         Subject::BatchRecords { first_index } => {
             let (_, records) = ledger.read_batch_records(first_index, MAX_FACT_BATCH_RECORDS, height)?;
             Fact::BatchRecords { first_index, records }

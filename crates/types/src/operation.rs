@@ -102,6 +102,12 @@ impl KeyHash {
         }
         Ok(hash)
     }
+
+    /// Returns the part that the ledger stores.
+    #[inline(always)]
+    pub fn get_fingerprint(&self) -> crate::tables::KeyFingerprint {
+        *self.0.first_chunk().expect("a key hash is longer")
+    }
 }
 
 /// One ledger operation. Every kind uses the same fields, so that it has a fixed size. Only a transfer's and a

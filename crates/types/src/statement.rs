@@ -4,8 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AccountState, BatchRecord, Committee, Domain, Hash, Hold, NodeIndex, Signature, SigningKey, TransferId,
-    VerifyError,
+    AccountState, BatchRecord, Committee, Domain, Hash, Hold, KeyHash, NodeIndex, Signature, SigningKey,
+    TransferId, VerifyError,
 };
 
 const DOMAIN: Domain = Domain::new("attestlog/2/statement");
@@ -18,6 +18,7 @@ pub enum Subject {
     Account(u64),
     Hold(TransferId),
     BatchRecords { first_index: u64 },
+    Key(KeyHash),
 }
 
 /// The answer for the `Subject` variant of the same name.
@@ -29,6 +30,8 @@ pub enum Fact {
     Hold { id: TransferId, hold: Option<Hold> },
     /// `MAX_FACT_BATCH_RECORDS` records, or all from `first_index` on.
     BatchRecords { first_index: u64, records: Vec<BatchRecord> },
+    /// `position` is that of the group that has bound the idempotency key, or `None` while the key is free.
+    Key { key: KeyHash, position: Option<u64> },
 }
 
 impl Fact {
@@ -37,6 +40,7 @@ impl Fact {
             Self::Account { id, .. } => Subject::Account(id),
             Self::Hold { id, .. } => Subject::Hold(id),
             Self::BatchRecords { first_index, .. } => Subject::BatchRecords { first_index },
+            Self::Key { key, .. } => Subject::Key(key),
         }
     }
 }

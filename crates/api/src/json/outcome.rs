@@ -34,6 +34,16 @@ impl SubmitResults {
         Self::with_filter(operations, outcomes, with_receipts, |_| true)
     }
 
+    /// Describes `outcomes`, which all have a receipt, without the request that they answer.
+    pub fn from_logged(outcomes: &[Outcome], with_receipts: bool) -> Self {
+        let receipts = outcomes.iter().filter_map(Outcome::get_receipt);
+        Self::new(
+            &Vec::from_iter(receipts.map(|receipt| receipt.get_entry().operation)),
+            outcomes,
+            with_receipts,
+        )
+    }
+
     /// Like [`Self::new`], but shows nothing of another request's entry unless `can_disclose` its operation.
     pub fn with_filter(
         operations: &[Operation],

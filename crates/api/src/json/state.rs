@@ -119,13 +119,13 @@ pub struct StatementDocument {
 }
 
 impl StatementDocument {
-    /// Returns `None` for a statement about batch records.
+    /// Returns `None` for a statement about batch records or a key.
     pub fn new(statement: &Statement) -> Option<Self> {
         let Claim { epoch, height, block_hash, timestamp_us, ref fact } = statement.claim;
         let (id, account, hold) = match fact {
             Fact::Account { id, state } => (id.to_string(), state.as_ref().map(AccountFields::from), None),
             Fact::Hold { id, hold } => (id.to_string(), None, hold.as_ref().map(HoldFields::from)),
-            Fact::BatchRecords { .. } => return None,
+            Fact::BatchRecords { .. } | Fact::Key { .. } => return None,
         };
         let (exists, timestamp) = (account.is_some() || hold.is_some(), Time(timestamp_us));
         let statement = Hex::encode_value(statement);

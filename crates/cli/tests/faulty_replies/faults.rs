@@ -115,6 +115,7 @@ fn omit_content(answer: &mut Answer) {
         Answer::Fact { claim, .. } => match &mut claim.fact {
             Fact::Account { state, .. } => *state = None,
             Fact::Hold { hold, .. } => *hold = None,
+            Fact::Key { position, .. } => *position = None,
             Fact::BatchRecords { records, .. } => records.clear(),
         },
         Answer::Entries(receipt) => *receipt = None,

@@ -111,6 +111,9 @@ fn list_json_reads(scenario: &Scenario, path: &str) -> Vec<Read> {
             [2, NEW_ACCOUNT, MISSING_ACCOUNT].map(|id| with_id(&id)).into()
         }
         "/v1/holds/{id}" | "/v1/holds/{id}/statement" => vec![with_id(hold_id)],
+        "/v1/idempotency-keys/{key}" => {
+            [RECENT_KEY, FREE_KEY].map(|key| get(path.replace("{key}", key))).into()
+        }
         "/v1/transfers/{id}" => {
             [*payment_id, chain.list_entries()[0].entry.operation.id, scenario.expired_id]
                 .map(|id| with_id(&id))

@@ -10,7 +10,7 @@ use attestlog_config::Scope;
 use attestlog_gateway::{GatewayHealth, create_gateway_router};
 use attestlog_types::testing::derive_test_key;
 use attestlog_types::wire::{BlockSelector, Query, QueryError, QueryReply, encode_frame};
-use attestlog_types::{AccountKind, Action, Operation, Permissions, PublicKey, TransferId};
+use attestlog_types::{AccountKind, Action, KeyHash, Operation, Permissions, PublicKey, TransferId};
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
@@ -29,6 +29,9 @@ pub const FIRST_PAYMENT_HEIGHT: u64 = 2;
 pub const RECENT_HEIGHT: u64 = 5;
 /// An empty block.
 pub const HEAD_HEIGHT: u64 = 7;
+/// The idempotency key of the recent payment.
+pub const RECENT_KEY: &str = "order-17";
+pub const FREE_KEY: &str = "order-18";
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub struct Scenario {
@@ -67,6 +70,7 @@ impl Scenario {
         let gateway = start_gateway(&cluster).await;
 
         let (payment, signer_key) = (create_transfer(3), derive_test_key("new signer").get_public_key());
+        let payment = Operation { idempotency_key: KeyHash::new("default", RECENT_KEY).ok(), ..payment };
         let currency = attestlog_types::state::generate_accounts(1).next().unwrap().currency;
         let [opening, hold, addition] = [
             Action::OpenAccount { account: NEW_ACCOUNT, currency, kind: AccountKind::Wallet },

@@ -299,6 +299,9 @@ impl Chain {
                         Fact::Account { id, state: self.ledger.read_account_state(id, height).unwrap() }
                     }
                     Subject::Hold(id) => Fact::Hold { id, hold: self.ledger.read_hold(id, height).unwrap() },
+                    Subject::Key(key) => {
+                        Fact::Key { key, position: self.ledger.read_key_position(key, height).unwrap() }
+                    }
                     Subject::BatchRecords { .. } => return Err(QueryError::Unavailable("not mocked".into())),
                 };
                 let header = self.prove_finality(height).header;

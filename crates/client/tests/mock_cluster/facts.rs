@@ -24,6 +24,7 @@ fn deny_facts(cluster: &MockCluster) {
         match &mut claim.fact {
             Fact::Account { state, .. } => *state = None,
             Fact::Hold { hold, .. } => *hold = None,
+            Fact::Key { position, .. } => *position = None,
             Fact::BatchRecords { .. } => {}
         }
         *signature = signature.map(|_| chain.sign_claim(node, claim));

@@ -322,7 +322,7 @@ pub(crate) fn iter_batches(
 /// Decoding allows a key on the first member of a group only.
 #[inline(always)]
 pub(crate) fn get_key_fingerprint(operation: &Operation) -> Option<KeyFingerprint> {
-    operation.idempotency_key.and_then(|key| key.0.first_chunk().copied())
+    operation.idempotency_key.as_ref().map(attestlog_types::KeyHash::get_fingerprint)
 }
 
 #[inline(always)]

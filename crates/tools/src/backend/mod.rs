@@ -6,6 +6,7 @@ mod signers;
 mod submit;
 
 use anyhow::{Context, Result, anyhow};
+use attestlog_config::DEFAULT_KEY_NAMESPACE;
 use attestlog_config::accounts_file::CurrencyArguments;
 use attestlog_types::statement::Subject;
 use attestlog_types::{AccountKind, Action, Currency, FreezeDirection, TransferId};
@@ -93,6 +94,15 @@ pub enum BackendCommand {
         #[command(flatten)]
         common: PastArguments,
     },
+    /// Print the outcomes of the first attempt under an idempotency key. It submits nothing.
+    LookupKey {
+        idempotency_key: String,
+        /// The namespace of the key, as in a token's record.
+        #[arg(long, value_name = "NAME", default_value = DEFAULT_KEY_NAMESPACE)]
+        key_namespace: String,
+        #[command(flatten)]
+        common: ReadArguments,
+    },
     /// Print a verified balance. With --json it includes the proof.
     Balance {
         account: u64,
@@ -167,6 +177,9 @@ pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
         }
         Command::Signer(ref command) => run_signer_command(command).await,
         Command::Lookup { id, ref common } => reads::print_lookup(id, common).await,
+        Command::LookupKey { ref idempotency_key, ref key_namespace, ref common } => {
+            reads::print_key_lookup(key_namespace, idempotency_key, common).await
+        }
         Command::Balance { account, statement: false, ref common } => {
             reads::print_balance(account, common).await
         }

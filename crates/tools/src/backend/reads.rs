@@ -1,13 +1,15 @@
-//! Prints the outcome of an id, an account, a hold or a page of history.
+//! Prints the outcome of an id or a key, an account, a hold or a page of history.
 
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use attestlog_api::IdState;
-use attestlog_api::json::{AccountFields, Hex, LogEntry, OpenHold, ResultBuilder, StatementDocument, Time};
-use attestlog_client::{HistoryPage, renew_receipt};
+use attestlog_api::json::{
+    AccountFields, Hex, LogEntry, OpenHold, ResultBuilder, StatementDocument, SubmitResults, Time,
+};
+use attestlog_client::{HistoryPage, KeyRead, Outcome, renew_receipt};
 use attestlog_types::statement::Subject;
-use attestlog_types::{AccountState, Header, TransferId};
+use attestlog_types::{AccountState, Header, KeyHash, TransferId};
 use clap::Args;
 use serde_json::{Value, json};
 
@@ -89,6 +91,20 @@ pub async fn print_lookup(id: TransferId, arguments: &PastArguments) -> Result<(
         }
     }
     arguments.output.print_proof(&prepare_report(result, arguments.output), &reader.get_epochs())
+}
+
+pub async fn print_key_lookup(namespace: &str, key: &str, arguments: &ReadArguments) -> Result<()> {
+    let (key_hash, reader) = (KeyHash::new(namespace, key)?, arguments.cluster.create_reader()?);
+    let KeyRead { height, outcomes } = reader.look_up_key(key_hash).await?;
+    ensure!(
+        !outcomes.is_empty(),
+        "the key {key:?} is not bound in the namespace {namespace:?} at height {height}: no attempt has reached the \
+         log, or the key period has ended"
+    );
+    let results = SubmitResults::from_logged(&outcomes, arguments.output.is_json()).results;
+    arguments.output.print_proof(&json!({"height": height, "results": results}), &reader.get_epochs())?;
+    ensure!(matches!(outcomes[0], Outcome::Committed(_)), "the first attempt was rejected");
+    Ok(())
 }
 
 pub async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
