@@ -18,7 +18,23 @@ impl HistoryIndex {
     pub fn read_page(&self, log: &dyn FinalLog, query: &HistoryQuery) -> Result<HistoryPage> {
         let reader = AccountReader::new(self, log, query.account)?;
         let positions = reader.resolve_positions(query)?;
-        let mut page = PageBuilder::new(query, log, self.config.max_searched_entries);
+        match self.read_positions(&reader, query, positions.clone()) {
+            // The lost blocks can hold only rejected entries of an account that was opened after them.
+            Err(error @ HistoryError::Pruned { .. }) => match reader.find_lost_end_before_opening()? {
+                Some(start) => self.read_positions(&reader, query, start.max(positions.start)..positions.end),
+                None => Err(error),
+            },
+            result => result,
+        }
+    }
+
+    fn read_positions(
+        &self,
+        reader: &AccountReader,
+        query: &HistoryQuery,
+        positions: Range<u64>,
+    ) -> Result<HistoryPage> {
+        let mut page = PageBuilder::new(query, reader.log, self.config.max_searched_entries);
         let mut start_balance = Some(0);
         if !positions.is_empty() {
             let start = if query.order == HistoryOrder::Ascending { positions.start } else { positions.end };
@@ -90,6 +106,12 @@ impl<'a> AccountReader<'a> {
 
     fn get_balance(&self) -> i128 {
         self.account.map_or(0, |account| account.balance)
+    }
+
+    /// Returns the end position of the last lost range, if the index shows that the account was opened after it.
+    fn find_lost_end_before_opening(&self) -> Result<Option<u64>> {
+        let end_position = self.log.list_lost_ranges()?.iter().map(|lost| lost.positions.end).max();
+        Ok(end_position.filter(|end| self.sum_changes_from(*end).is_ok_and(|change| change.opens_account)))
     }
 
     /// Returns the final positions that the query's times and position select.

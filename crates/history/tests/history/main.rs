@@ -167,6 +167,28 @@ fn retention_without_an_archive_removes_runs_and_refuses_pruned_periods() {
 }
 
 #[test]
+fn an_account_that_was_opened_after_the_pruned_period_needs_no_start() {
+    let fixture = Fixture::new_indexed(None);
+    let read_page =
+        |order| fixture.index.read_page(&fixture.log, &HistoryQuery::new(NEW_ACCOUNT, order, 10_000));
+    fixture.log.pruned_height.set(OPENING_HEIGHT - 1);
+    fixture.finish_all_work();
+    let mut expected = fixture.log.histories[&NEW_ACCOUNT].clone();
+    expected.retain(|(logged, _)| logged.height >= OPENING_HEIGHT);
+    for order in ORDERS {
+        let page = read_page(order).unwrap();
+        assert_eq!(page.next_position, None);
+        assert_eq!(Vec::from_iter(page.entries.into_iter().zip(page.balances.unwrap())), expected);
+        expected.reverse();
+    }
+    fixture.log.pruned_height.set(OPENING_HEIGHT);
+    fixture.finish_all_work();
+    for order in ORDERS {
+        assert!(matches!(read_page(order), Err(HistoryError::Pruned { .. })));
+    }
+}
+
+#[test]
 fn a_page_may_have_one_bound_or_its_next_entry_in_the_pruned_period() {
     let fixture = Fixture::new(None);
     fixture.log.head_height.set(BLOCK_COUNT);
