@@ -120,6 +120,11 @@ def read_history(cluster, server, account, **parameters):
         position = {"from": page["next"]}
 
 
+def remove_balance(entry):
+    """Returns the fields that an entry of a history shares with the log's."""
+    return {name: value for name, value in entry.items() if name != "balance_after"}
+
+
 def parse_row(entry):
     reference = bytes.fromhex(entry["reference"]).rstrip(b"\0").decode()
     return Row(entry["id"], entry["position"], entry["status"], reference, int(entry["balance_after"]))

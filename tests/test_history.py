@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 
+from history_model import remove_balance
 from retention_settings import format_retention
 
 from harness.cluster import wait_until
@@ -15,7 +16,7 @@ def read_history(cluster, account, *options):
     entries, position = [], 0
     while position is not None:
         page = cluster.run_json("history", account, "--from", position, *options)
-        entries += page["entries"]
+        entries += map(remove_balance, page["entries"])
         position = page["next"]
     return entries
 

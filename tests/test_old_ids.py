@@ -47,7 +47,7 @@ def collect_answers(cluster, transfer):
         cluster.send_request(f"/v1/transfers/{transfer['id']}")[1],
         *cluster.fetch_json("/v1/transfers/lookup", {"ids": [transfer["id"]]})["results"],
         json.loads(cluster.try_command("transfer", *fields, "--json").stdout),
-        cluster.run_json("lookup", transfer["id"]),
+        json.loads(cluster.try_command("lookup", transfer["id"], "--json").stdout),
     ]
     answers = {(result["status"], result.get("reason")) for result in results}
     for with_nodes in (False, True):

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from history_model import remove_balance
 from local_cluster import LocalCluster, make_transfer
 from operation_requests import make_operation, submit_for_codes
 from stored_release import NODE_NAMES, RELEASE_DIRECTORY, unpack_release
@@ -40,7 +41,8 @@ def test_nodes_continue_from_a_stored_directory(tmp_path, version):
         for account, balance in BALANCES.items():
             assert cluster.run_json("balance", account)["balance"] == str(balance)
             expected_entries = [entry for entry in entries if str(account) in (entry["debit"], entry["credit"])]
-            assert cluster.run_json("history", account)["entries"] == expected_entries
+            history = cluster.run_json("history", account)["entries"]
+            assert list(map(remove_balance, history)) == expected_entries
 
         repeated_transfer = {name: entries[0][name] for name in ["id", "debit", "credit", "amount"]}
         [repeated] = cluster.submit_transfers(repeated_transfer)

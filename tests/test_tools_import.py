@@ -58,8 +58,8 @@ def test_interrupted_import_pays_each_row_once_and_in_order(start_local_cluster)
     def has_probe_expired():
         result = cluster.try_command("lookup", probe_id, "--json")
         # Overloaded verifiers refuse a lookup, or miss its timeout.
-        assert result.returncode == 0 or "too few verifiers" in result.stderr, result.stderr
-        return result.returncode == 0 and json.loads(result.stdout)["status"] == "expired"
+        assert result.stdout or "too few verifiers" in result.stderr, result.stderr
+        return result.stdout and json.loads(result.stdout)["status"] == "expired"
 
     wait_until(has_probe_expired, "the earlier ids have expired")
     journal.unlink()

@@ -6,6 +6,7 @@ import subprocess
 
 import pyarrow.parquet
 import pytest
+from history_model import remove_balance
 from local_cluster import make_transfer, start_cluster
 
 from harness.cluster import HarnessError, wait_until
@@ -100,7 +101,8 @@ def test_history_and_receipts_cover_entries_that_name_no_account(cluster):
     entries = [entry for entry in read_entries(cluster) if entry["credit"] == "2"]
     assert {entry["kind"] for entry in entries} == {"hold", "capture", "void", "expire_hold"}
     assert [row["id"] for row in export_rows(cluster, "transfers", "--account=2")] == [entry["id"] for entry in entries]
-    assert [entry | {"currency": "XTS"} for entry in cluster.run_json("history", 2)["entries"]] == entries
+    history = cluster.run_json("history", 2)["entries"]
+    assert [remove_balance(entry) | {"currency": "XTS"} for entry in history] == entries
     for entry in entries:
         receipt = json.dumps(cluster.fetch_json(f"/v1/transfers/{entry['id']}"))
         command = [cluster.binary, "verify", "receipt", "-", "--genesis", cluster.directory / "genesis.json", "--json"]

@@ -167,6 +167,7 @@ fn past_day_needs_only_its_snapshot_and_its_blocks() {
     let exports = [
         "statement --from 2027-01-04T00:00:00Z --to 2027-01-05T00:00:00Z",
         "transfers --from 2027-01-04T00:00:00Z --to 2027-01-05T00:00:00Z",
+        "statement --lines --account 7 --from 2027-01-04T00:00:00Z --to 2027-01-05T00:00:00Z",
         "balances --height 24",
     ];
     fs::remove_file(days.find_object(0)).unwrap();
@@ -196,7 +197,9 @@ fn lookup_and_history_agree_with_an_export_and_never_take_a_gap_for_absence() {
         assert_eq!(result["position"].to_string(), rows[0][0]);
         fs::write(days.workspace.get_path("receipt.json"), result.to_string()).unwrap();
         assert_eq!(days.run_json("verify receipt receipt.json --genesis data/genesis.json")["valid"], true);
-        assert_eq!(days.run_json(&format!("lookup {absent_id} {source}"))["status"], "expired");
+        let output = days.workspace.run_command(&format!("lookup {absent_id} {source}"));
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8(output.stdout).unwrap().contains("status: expired"));
 
         let (mut positions, mut next) = (Vec::new(), json!(0));
         while !next.is_null() {

@@ -3,12 +3,14 @@
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use attestlog_api::json::Time;
+use attestlog_client::ReadError;
 use attestlog_types::Header;
 use attestlog_types::wire::BlockSelector;
 use clap::Args;
 
+use crate::chain::{IncompleteLog, InvalidLog};
 use crate::output::{ChainPoint, OutputArguments};
 use crate::source::{Source, SourceArguments};
 
@@ -100,6 +102,15 @@ pub fn resolve_cutoff(source: &Source, cutoff: Option<Cutoff>) -> Result<Header>
     }
 }
 
+/// Returns the genesis if no block precedes `time_us`.
+pub fn find_last_header_before(source: &Source, time_us: u64, head: &Header) -> Result<Header> {
+    match time_us {
+        _ if time_us > head.timestamp_us => Ok(*head),
+        _ if time_us <= source.genesis.timestamp_us => source.read_header(0),
+        _ => resolve_cutoff(source, Some(Cutoff::TimeUs(time_us - 1))),
+    }
+}
+
 /// The certified successor proves that no later block is within the cut-off, because timestamps increase.
 fn resolve_time(source: &Source, time_us: u64) -> Result<Header> {
     let time = format_time(time_us);
@@ -110,7 +121,7 @@ fn resolve_time(source: &Source, time_us: u64) -> Result<Header> {
     );
     let proof = source
         .read_finality(BlockSelector::TimeUs(time_us))
-        .with_context(|| format!("cannot resolve the cut-off {time}, which needs a later final block"))?;
+        .map_err(|error| explain_failure(error, &time))?;
     let header = source.verify_finality(&proof)?;
     let successor = source.read_header(header.height + 1)?;
     ensure!(
@@ -120,6 +131,24 @@ fn resolve_time(source: &Source, time_us: u64) -> Result<Header> {
         header.height
     );
     Ok(header)
+}
+
+fn explain_failure(error: anyhow::Error, time: &str) -> anyhow::Error {
+    let failure = format!("cannot resolve the cut-off {time}");
+    match error.downcast_ref() {
+        // The node's message names the last pruned height, which says nothing about the time.
+        Some(ReadError::Pruned { is_permanent: true, .. }) => anyhow!(
+            "{failure}: retention has pruned the blocks of that time, or their loss was accepted; read an archive or \
+             a backup with --archive"
+        ),
+        Some(ReadError::Pruned { .. }) => {
+            error.context(format!("{failure}, whose block no reachable node holds"))
+        }
+        _ if error.is::<IncompleteLog>() || error.is::<InvalidLog>() => {
+            error.context(format!("{failure}, whose block cannot be read"))
+        }
+        _ => error.context(format!("{failure}, which needs a later final block")),
+    }
 }
 
 #[cfg(test)]

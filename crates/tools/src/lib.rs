@@ -3,6 +3,7 @@
 //! Each tool verifies what it reads against the genesis, and stays off the voting path.
 
 mod accept_loss;
+mod account_scan;
 mod audit;
 mod backend;
 mod chain;

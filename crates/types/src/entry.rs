@@ -53,6 +53,13 @@ pub struct Movement {
     pub amount: u64,
 }
 
+impl Movement {
+    /// Returns the change of the balance of `account`.
+    pub fn get_change(&self, account: u64) -> i128 {
+        i128::from(self.amount) * (i128::from(self.credit == account) - i128::from(self.debit == account))
+    }
+}
+
 /// One log position: an operation, who signed it and what came of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {

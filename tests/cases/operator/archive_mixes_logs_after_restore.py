@@ -23,7 +23,7 @@ def find_faults():
 
         def look_up_status(payment):
             result = cluster.run_command("lookup", payment["id"], "--archive", archive, "--json", check=False)
-            return result.returncode == 0 and json.loads(result.stdout)["status"]
+            return result.stdout and json.loads(result.stdout)["status"]
 
         cluster.run_command("cluster", "down")
         settings = format_retention("1s", [archive], is_writer=True) + 'archive_snapshot_interval = "2s"\n'

@@ -2,6 +2,7 @@
 
 mod decimal;
 mod entry;
+mod history;
 mod outcome;
 mod result;
 mod state;
@@ -10,6 +11,7 @@ mod text;
 
 pub use decimal::{Decimal, MAX_SAFE_INTEGER, SignedDecimal, Stake};
 pub use entry::LogEntry;
+pub use history::HistoryPage;
 pub use outcome::{SubmitResults, UNDISCLOSED_ENTRY_DETAIL};
 pub use result::{LinkedEntry, ResultBuilder, TransferResult, TransferStatus};
 pub use state::{AccountFields, OpenHold, StatementDocument};

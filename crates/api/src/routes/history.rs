@@ -6,48 +6,16 @@ use attestlog_types::wire::Query;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::freshness::resolve_min_height;
 use super::{ReadClass, acquire_slot_at, render_large_reply, resolve_page_limit};
 use crate::access::ReadAccess;
 use crate::extract::{PathParameter, QueryParameters};
-use crate::json::{LogEntry, Time};
+use crate::json::{HistoryPage, Time};
 use crate::service::make_mismatch_error;
 use crate::{ApiState, Problem};
-
-#[derive(Serialize, ToSchema)]
-struct HistoryEntry {
-    #[serde(flatten)]
-    entry: LogEntry,
-    /// The account's balance after the entry: minor units in decimal. Null in a gateway's union of observers' pages, and
-    /// before blocks whose loss was accepted.
-    #[schema(required)]
-    balance_after: Option<String>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct HistoryPage {
-    height: u64,
-    entries: Vec<HistoryEntry>,
-    /// The `from` of the next page, or null on the last page. With `reference`, a short or empty page may have a next one.
-    #[schema(required)]
-    next: Option<u64>,
-}
-
-impl From<history::HistoryPage> for HistoryPage {
-    fn from(page: history::HistoryPage) -> Self {
-        let mut balances = page.balances.into_iter().flatten().map(|balance| balance.to_string());
-        let create_entry =
-            |logged| HistoryEntry { entry: LogEntry::from(logged), balance_after: balances.next() };
-        Self {
-            height: page.height,
-            entries: page.entries.into_iter().map(create_entry).collect(),
-            next: page.next_position,
-        }
-    }
-}
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

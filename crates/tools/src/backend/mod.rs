@@ -1,6 +1,7 @@
 //! Commands that submit or read one thing.
 
 mod archived;
+mod history;
 mod reads;
 mod signers;
 mod submit;
@@ -12,8 +13,9 @@ use attestlog_types::statement::Subject;
 use attestlog_types::{AccountKind, Action, Currency, FreezeDirection, TransferId};
 use clap::{Args, Subcommand};
 
+use history::HistoryArguments;
 pub use reads::describe_balance;
-use reads::{HistoryArguments, PastArguments, ReadArguments};
+use reads::{BalanceArguments, PastArguments, ReadArguments};
 use signers::{SignerCommand, run_signer_command};
 pub use submit::KeyArguments;
 use submit::{LabeledArguments, OperationArguments};
@@ -88,13 +90,14 @@ pub enum BackendCommand {
     /// List, add, change or revoke the keys that may sign operations.
     #[command(subcommand)]
     Signer(SignerCommand),
-    /// Print the outcome of an id. With --json it includes the receipt.
+    /// Print the outcome of an id, and fail unless it is committed. With --json it includes the receipt.
     Lookup {
         id: TransferId,
         #[command(flatten)]
         common: PastArguments,
     },
-    /// Print the outcomes of the first attempt under an idempotency key. It submits nothing.
+    /// Print the outcomes of the first attempt under an idempotency key, and fail unless it is committed. It submits
+    /// nothing.
     LookupKey {
         idempotency_key: String,
         /// The namespace of the key, as in a token's record.
@@ -103,15 +106,8 @@ pub enum BackendCommand {
         #[command(flatten)]
         common: ReadArguments,
     },
-    /// Print a verified balance. With --json it includes the proof.
-    Balance {
-        account: u64,
-        /// Print a JSON statement that a quorum has signed, which shows no other account.
-        #[arg(long)]
-        statement: bool,
-        #[command(flatten)]
-        common: ReadArguments,
-    },
+    /// Print a verified balance, now or at a past time. With --json a current one includes the proof.
+    Balance(BalanceArguments),
     /// Print an open hold.
     ShowHold {
         hold_id: TransferId,
@@ -180,19 +176,14 @@ pub async fn run_backend_command(command: &BackendCommand) -> Result<()> {
         Command::LookupKey { ref idempotency_key, ref key_namespace, ref common } => {
             reads::print_key_lookup(key_namespace, idempotency_key, common).await
         }
-        Command::Balance { account, statement: false, ref common } => {
-            reads::print_balance(account, common).await
-        }
-        Command::Balance { account, ref common, .. } => {
-            reads::print_statement(Subject::Account(account), common).await
-        }
+        Command::Balance(ref arguments) => reads::print_balance(arguments).await,
         Command::ShowHold { hold_id, statement: false, ref common } => {
             reads::print_hold(hold_id, common).await
         }
         Command::ShowHold { hold_id, ref common, .. } => {
-            reads::print_statement(Subject::Hold(hold_id), common).await
+            reads::print_statement(&common.cluster.create_reader()?, Subject::Hold(hold_id)).await
         }
-        Command::History(ref arguments) => reads::print_history(arguments).await,
+        Command::History(ref arguments) => history::print_history(arguments).await,
     }
 }
 

@@ -1,13 +1,13 @@
-//! Prints the outcome of an id or a key, an account, a hold or a page of history.
-
-use std::ops::Range;
+//! Prints the outcome of an id or a key, an account or a hold.
 
 use anyhow::{Context, Result, ensure};
 use attestlog_api::IdState;
 use attestlog_api::json::{
-    AccountFields, Hex, LogEntry, OpenHold, ResultBuilder, StatementDocument, SubmitResults, Time,
+    AccountFields, Hex, OpenHold, ResultBuilder, StatementDocument, SubmitResults, Time, TransferResult,
+    TransferStatus,
 };
-use attestlog_client::{HistoryPage, KeyRead, Outcome, renew_receipt};
+use attestlog_client::{KeyRead, Outcome, PastBalance, Reader, UnknownReason, renew_receipt};
+use attestlog_types::epoch::EpochChain;
 use attestlog_types::statement::Subject;
 use attestlog_types::{AccountState, Header, KeyHash, TransferId};
 use clap::Args;
@@ -15,43 +15,36 @@ use serde_json::{Value, json};
 
 use super::archived;
 use super::submit::prepare_report;
+use crate::account_scan::rebuild_balance;
 use crate::connection::{ClusterReadArguments, PastReadArguments};
-use crate::cutoff::parse_time_us;
+use crate::cutoff::{Cutoff, parse_time_us, resolve_cutoff};
 use crate::output::OutputArguments;
 
 #[derive(Args, Debug)]
 pub struct ReadArguments {
     #[command(flatten)]
-    cluster: ClusterReadArguments,
+    pub cluster: ClusterReadArguments,
     #[command(flatten)]
-    output: OutputArguments,
+    pub output: OutputArguments,
 }
 
 #[derive(Args, Debug)]
 pub struct PastArguments {
     #[command(flatten)]
-    cluster: PastReadArguments,
+    pub cluster: PastReadArguments,
     #[command(flatten)]
-    output: OutputArguments,
+    pub output: OutputArguments,
 }
 
 #[derive(Args, Debug)]
-pub struct HistoryArguments {
+pub struct BalanceArguments {
     account: u64,
-    /// The earliest block time, inclusive, such as 2027-01-31T00:00:00Z.
+    /// Print the balance at the last block up to this time, such as 2027-01-31T23:59:59+03:00.
     #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
-    from_time: Option<u64>,
-    /// The latest block time, exclusive.
-    #[arg(long, value_name = "TIME", value_parser = parse_time_us)]
-    to_time: Option<u64>,
-    /// The lowest log position: `next` of the previous page.
-    #[arg(long, value_name = "POSITION", default_value_t = 0)]
-    from: u64,
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
-    limit: u32,
-    /// Ask this verifier or observer alone. Its entries are verified, but not that it lists all of them.
-    #[arg(long, value_name = "NAME", conflicts_with = "archive")]
-    node: Option<String>,
+    at: Option<u64>,
+    /// Print a JSON statement that a quorum has signed, which shows no other account.
+    #[arg(long, conflicts_with_all = ["at", "archive"])]
+    statement: bool,
     #[command(flatten)]
     common: PastArguments,
 }
@@ -70,7 +63,7 @@ pub async fn print_lookup(id: TransferId, arguments: &PastArguments) -> Result<(
     if let Some(source) = arguments.cluster.open_archive()? {
         let state = archived::look_up_id(&source, id)?;
         let result = ResultBuilder::default().describe_state(id, &state, true);
-        return arguments.output.print_proof(&prepare_report(result, arguments.output), &source.get_epochs());
+        return print_result(result, arguments.output, &source.get_epochs());
     }
     let reader = arguments.cluster.create_reader()?;
     let (mut results, detail) = reader.lookup_ids_with_detail(&[id]).await?;
@@ -90,7 +83,18 @@ pub async fn print_lookup(id: TransferId, arguments: &PastArguments) -> Result<(
             }
         }
     }
-    arguments.output.print_proof(&prepare_report(result, arguments.output), &reader.get_epochs())
+    print_result(result, arguments.output, &reader.get_epochs())
+}
+
+fn print_result(result: TransferResult, output: OutputArguments, epochs: &EpochChain) -> Result<()> {
+    let (id, status) = (result.id, result.status);
+    let advice = match result.reason == Some(UnknownReason::HistoryPruned.get_name()) {
+        true => "; --archive looks it up in an archive or a backup",
+        false => "",
+    };
+    output.print_proof(&prepare_report(result, output), epochs)?;
+    ensure!(status == TransferStatus::Committed, "the status of id {id} is {}{advice}", json!(status));
+    Ok(())
 }
 
 pub async fn print_key_lookup(namespace: &str, key: &str, arguments: &ReadArguments) -> Result<()> {
@@ -107,19 +111,47 @@ pub async fn print_key_lookup(namespace: &str, key: &str, arguments: &ReadArgume
     Ok(())
 }
 
-pub async fn print_balance(id: u64, arguments: &ReadArguments) -> Result<()> {
-    let reader = arguments.cluster.create_reader()?;
+pub async fn print_balance(arguments: &BalanceArguments) -> Result<()> {
+    let BalanceArguments { account, at, statement, ref common } = *arguments;
+    if let Some(source) = common.cluster.open_archive()? {
+        let header = resolve_cutoff(&source, at.map(Cutoff::TimeUs))?;
+        return print_past_balance(account, rebuild_balance(&source, account, &header)?, common.output);
+    }
+    let reader = common.cluster.create_reader()?;
+    match at {
+        Some(time_us) => {
+            print_past_balance(account, reader.read_past_balance(account, time_us).await?, common.output)
+        }
+        None if statement => print_statement(&reader, Subject::Account(account)).await,
+        None => print_current_balance(&reader, account, common.output).await,
+    }
+}
+
+/// Prints the fields of `GET /v1/accounts/{id}?at=`.
+fn print_past_balance(id: u64, past: PastBalance, output: OutputArguments) -> Result<()> {
+    let (balance, currency) =
+        past.balance.with_context(|| format!("account {id} did not exist at height {}", past.height))?;
+    output.print_report(&json!({
+        "id": id.to_string(),
+        "currency": currency,
+        "balance": balance.to_string(),
+        "height": past.height,
+        "timestamp": Time(past.timestamp_us),
+    }))
+}
+
+async fn print_current_balance(reader: &Reader, id: u64, output: OutputArguments) -> Result<()> {
     let (read, terms_proof) = reader.read_account_with_terms_proof(id).await?;
     let (state, proof) = (read.get_state().zip(read.build_proof()))
         .with_context(|| format!("account {id} does not exist at height {}", read.height))?;
     let mut report = describe_balance(state, &proof.finality.header);
-    if arguments.output.is_json() {
+    if output.is_json() {
         report["proof"] = json!(Hex::encode_value(&proof));
         if let Some(terms_proof) = terms_proof {
             report["terms_proof"] = json!(Hex::encode_value(&terms_proof));
         }
     }
-    arguments.output.print_proof(&report, &reader.get_epochs())
+    output.print_proof(&report, &reader.get_epochs())
 }
 
 pub async fn print_hold(id: TransferId, arguments: &ReadArguments) -> Result<()> {
@@ -129,42 +161,7 @@ pub async fn print_hold(id: TransferId, arguments: &ReadArguments) -> Result<()>
 }
 
 /// A statement is meant to be saved and passed on, so it is always JSON.
-pub async fn print_statement(subject: Subject, arguments: &ReadArguments) -> Result<()> {
-    let reader = arguments.cluster.create_reader()?;
+pub async fn print_statement(reader: &Reader, subject: Subject) -> Result<()> {
     let statement = reader.read_statement(subject).await?;
     OutputArguments::JSON.print_proof(&StatementDocument::new(&statement), &reader.get_epochs())
-}
-
-pub async fn print_history(arguments: &HistoryArguments) -> Result<()> {
-    let times_us = arguments.from_time.unwrap_or(0)..arguments.to_time.unwrap_or(u64::MAX);
-    ensure!(times_us.start <= times_us.end, "--from-time is later than --to-time");
-    let page = match arguments.common.cluster.open_archive()? {
-        Some(source) => archived::read_history(
-            &source,
-            arguments.account,
-            times_us,
-            arguments.from,
-            arguments.limit as usize,
-        )?,
-        None => fetch_history(arguments, times_us).await?,
-    };
-    let entries: Vec<_> = page.entries.into_iter().map(LogEntry::from).collect();
-    arguments
-        .common
-        .output
-        .print_report(&json!({"height": page.height, "entries": entries, "next": page.next_position}))
-}
-
-async fn fetch_history(arguments: &HistoryArguments, times_us: Range<u64>) -> Result<HistoryPage> {
-    let mut reader = arguments.common.cluster.create_reader()?;
-    if let Some(name) = &arguments.node {
-        let node = reader
-            .search_epochs()
-            .await
-            .get_latest()
-            .find_node(name)
-            .with_context(|| format!("there is no node {name:?}"))?;
-        reader = reader.with_pinned_node(node);
-    }
-    Ok(reader.read_account_history(arguments.account, times_us, arguments.from, arguments.limit).await?)
 }

@@ -46,15 +46,15 @@ struct BalanceTotals {
 }
 
 #[derive(Default, Serialize)]
-struct StatementTotals {
+pub(super) struct StatementTotals {
     #[serde(serialize_with = "serialize_decimal")]
-    opening_balance: i128,
+    pub opening_balance: i128,
     #[serde(serialize_with = "serialize_decimal")]
-    debits: i128,
+    pub debits: i128,
     #[serde(serialize_with = "serialize_decimal")]
-    credits: i128,
+    pub credits: i128,
     #[serde(serialize_with = "serialize_decimal")]
-    closing_balance: i128,
+    pub closing_balance: i128,
 }
 
 pub fn export_balances(source: &Source, header: &Header, target: &ExportTarget) -> Result<ExportSummary> {

@@ -2,6 +2,7 @@
 
 mod balances;
 mod currencies;
+mod lines;
 mod period_start;
 #[cfg(test)]
 mod tests;
@@ -47,6 +48,9 @@ pub enum ExportCommand {
     },
     /// Export each account's opening balance, debits, credits and closing balance between two cut-offs.
     Statement {
+        /// Export the movements of one --account instead, each with the balance after it.
+        #[arg(long, requires = "accounts")]
+        lines: bool,
         #[command(flatten)]
         period: PeriodArguments,
         #[command(flatten)]
@@ -184,9 +188,10 @@ pub fn run_export(command: &ExportCommand) -> Result<()> {
             let cutoff = height.map(Cutoff::Height).or(at.map(Cutoff::TimeUs));
             export_balances(source, &resolve_cutoff(source, cutoff)?, target)
         }
-        ExportCommand::Statement { period, .. } => {
+        ExportCommand::Statement { lines, period, .. } => {
             let start = resolve_cutoff(source, Some(period.from))?;
-            export_statement(source, &start, &period.resolve_end(source, start.height)?, target)
+            let export_period = if *lines { lines::export_lines } else { export_statement };
+            export_period(source, &start, &period.resolve_end(source, start.height)?, target)
         }
     }?;
     common.output.print_report(&summary)

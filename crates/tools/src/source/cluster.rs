@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use attestlog_client::{NodeError, ReadError, Reader, VerifiedManifest};
+use attestlog_client::{
+    HistoryPage, HistoryQuery, NodeError, PastBalance, ReadError, Reader, VerifiedManifest,
+};
 use attestlog_types::epoch::EpochChain;
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::wire::{BlockSelector, MAX_WAIT_MS};
@@ -54,6 +56,15 @@ impl ClusterAccess {
 
     pub fn get_epochs(&self) -> EpochChain {
         self.reader.get_epochs()
+    }
+
+    /// Returns `None` if the verifiers cannot answer, as while they postpone their index, or after they have discarded the
+    /// period. The caller then reads blocks, which reports any failure that is not the index's.
+    fn read_index<T>(&self, read: impl Future<Output = Result<T, ReadError>>) -> Option<T> {
+        let result = (!self.reader.is_pinned()).then(|| self.runtime.block_on(read))?;
+        result
+            .inspect_err(|error| tracing::info!("reading blocks instead of the account index: {error}"))
+            .ok()
     }
 
     /// Prefers observers, because serving a state costs its node memory and CPU, and they do not vote.
@@ -108,6 +119,15 @@ impl LogAccess for ClusterAccess {
 
     fn read_currencies(&self, sources: &[CurrencySource]) -> Result<Option<Vec<Option<Currency>>>> {
         Ok(Some(self.runtime.block_on(self.reader.read_currencies(sources))?))
+    }
+
+    fn read_agreed_page(&self, query: HistoryQuery) -> Option<HistoryPage> {
+        // A page without balances may be the observers'.
+        self.read_index(self.reader.read_history_page(query)).filter(|page| page.balances.is_some())
+    }
+
+    fn read_agreed_balance(&self, account: u64, time_us: u64) -> Option<PastBalance> {
+        self.read_index(self.reader.read_past_balance(account, time_us))
     }
 
     fn open_state(&self) -> Result<Option<OfferedState<'_>>> {

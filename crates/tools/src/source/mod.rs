@@ -18,6 +18,7 @@ use anyhow::{Context, Result, ensure};
 use attestlog_config::{GenesisAccounts, read_genesis_accounts};
 use attestlog_types::chunk::ChunkId;
 use attestlog_types::epoch::EpochChain;
+use attestlog_types::history::{HistoryPage, HistoryQuery, PastBalance};
 use attestlog_types::state::{StateChunk, StateManifest};
 use attestlog_types::stored_proof::StoredProof;
 use attestlog_types::tables::TableId;
@@ -141,6 +142,16 @@ pub trait LogAccess: Send + Sync {
     /// source serves no such proofs. Fails with `ReadError::Unconfirmed` if too few verifiers confirm an absence.
     fn read_currencies(&self, _sources: &[CurrencySource]) -> Result<Option<Vec<Option<Currency>>>> {
         Ok(None)
+    }
+
+    /// Returns a page on which a blocking set of verifiers agrees, or `None` if the source has no such page.
+    fn read_agreed_page(&self, _query: HistoryQuery) -> Option<HistoryPage> {
+        None
+    }
+
+    /// Like `read_agreed_page`, for the balance at the last block up to `time_us`.
+    fn read_agreed_balance(&self, _account: u64, _time_us: u64) -> Option<PastBalance> {
+        None
     }
 
     /// Checks the stored bytes of `heights` that no hash or signature covers, such as indexes. Skips the rest once

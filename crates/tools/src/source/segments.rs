@@ -159,6 +159,24 @@ impl LogAccess for SegmentAccess {
         Ok(batch)
     }
 
+    /// A whole log is read from the genesis, since a running node may delete a snapshot.
+    fn open_state_near(&self, target: &Header) -> Result<Option<OfferedState<'_>>> {
+        let mut ranges =
+            self.reader.get_ranges().into_iter().map(|range| range.first_height..=range.last_height);
+        let Some(heights) = ranges.find(|heights| heights.contains(&target.height) && *heights.start() > 1)
+        else {
+            return Ok(None);
+        };
+        // The snapshot may be a later one, since changes can be undone.
+        for max_height in [target.height, *heights.end()] {
+            let snapshot = self.reader.open_snapshot_up_to(max_height.min(self.get_final_height()))?;
+            if snapshot.is_some_and(|snapshot| heights.contains(&snapshot.get_header().height)) {
+                return self.open_snapshot(max_height);
+            }
+        }
+        Ok(None)
+    }
+
     fn open_snapshot(&self, max_height: u64) -> Result<Option<OfferedState<'_>>> {
         let Some(snapshot) = self.reader.open_snapshot_up_to(max_height.min(self.get_final_height()))? else {
             return Ok(None);

@@ -99,6 +99,14 @@ impl StateFile {
         Ok(states.map(|(account, terms)| AccountState { account, terms }).collect())
     }
 
+    pub fn find_account(&self, id: u64) -> Result<Option<Account>> {
+        let search_chunk = |index| Ok(self.read_chunk(index)?.into_iter().find(|account| account.id == id));
+        (0..self.get_chunk_count())
+            .into_par_iter()
+            .find_map_any(|index| Result::transpose(search_chunk(index)))
+            .transpose()
+    }
+
     fn read_chunk(&self, index: u32) -> Result<Vec<Account>> {
         self.accounts.read_chunk(index, self.account_count)
     }
