@@ -28,6 +28,7 @@ public final class JavaCases {
         // Never closed: the JVM must exit beside an open client with a call in progress.
         Client client = createBuilder(System.getenv("GATEWAY_URL")).signer(operator).build();
         submitEveryKind(client);
+        readHistoryKeysAndHolds(client);
         shareRequests(client);
         refuseInvalidArguments(client);
         loseNoEntryToCancellation(client);
@@ -87,6 +88,34 @@ public final class JavaCases {
                 return false; // The thread has ended.
             }
         });
+    }
+
+    private static void readHistoryKeysAndHolds(Client client) throws Exception {
+        assertEqual(List.of(), client.lookUpKey("java-order"));
+        Entry payment = client.submit(createTransfer(91, 92, 30).withReference("INV-1")).entry().orElseThrow();
+        Outcome held = client.submitWithKey("java-order", List.of(createHold(91, 92, 8, Duration.ofHours(1)))).get(0);
+        assertEqual(held.entry(), client.lookUpKeyAsync("java-order").get().get(0).entry());
+        Hold hold = client.readHold(held.id()).orElseThrow();
+        assertEqual(List.of(91L, 92L, 8L), List.of(hold.debit(), hold.credit(), hold.amount()));
+
+        ProofVerifier verifier = new ProofVerifier(genesis);
+        Statement holdStatement = verifier.verifyStatement(client.readStatement(held.id()).encoded(), held.id());
+        assertEqual(held.entry().orElseThrow().position(), holdStatement.hold().orElseThrow().position());
+        Account account = verifier.verifyStatement(client.readStatement(91).encoded(), 91).account().orElseThrow();
+        assertEqual(Optional.of(BigInteger.valueOf(999_962)), account.available());
+
+        Entry capture = client.submit(createCapture(held.id(), 5)).entry().orElseThrow();
+        assertEqual(Optional.empty(), client.readHold(held.id()));
+        HistoryQuery newest = HistoryQuery.newestFirst(91, 1).withFromPosition(capture.position());
+        HistoryPage page = client.readHistory(newest);
+        assertEqual(List.of(new HistoryPage.HistoryEntry(capture, Optional.of(BigInteger.valueOf(999_965)))), page.entries());
+        assertEqual(true, page.nextPosition().getAsLong() < capture.position());
+        HistoryQuery search = HistoryQuery.oldestFirst(92, 10).withReference("INV-1");
+        assertEqual(payment, client.readHistory(search).entries().get(0).entry());
+        assertEqual(List.of(), client.readHistory(search.withPeriod(0, payment.timestampMicros())).entries());
+        assertEqual(Optional.of(new PastBalance("XTS", BigInteger.valueOf(999_970), payment.height(), payment.timestampMicros())),
+                client.readPastBalance(91, payment.timestampMicros()));
+        assertEqual(Optional.empty(), client.readPastBalance(1L << 50, payment.timestampMicros()));
     }
 
     private static void submitEveryKind(Client client) throws Exception {

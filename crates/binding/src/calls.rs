@@ -9,6 +9,9 @@ use attestlog_types::operation::check_currencies;
 use attestlog_types::{AbsenceStatement, Envelope, SignerIndex, SigningKey, TransferId};
 use bytes::Bytes;
 
+use crate::attested_records::{
+    HistoryPageRecord, HistoryQueryRecord, HoldRecord, PastBalanceRecord, StateStatementRecord,
+};
 use crate::message::{
     Arguments, Response, create_invalid_error, encode_value, report_unknown_method, respond_with,
     split_request,
@@ -57,6 +60,24 @@ async fn run_read(client: &Client, method: &str, arguments: Arguments<'_>) -> Re
         "read_account" => {
             respond_with(client.read_account(arguments.decode()?).await?.map(AccountRecord::from_read))
         }
+        "look_up_key" => {
+            respond_with(OutcomeList::new(client.look_up_key(&arguments.decode::<String>()?).await?))
+        }
+        "read_history" => {
+            let query = arguments.decode::<HistoryQueryRecord>()?.into_query();
+            respond_with(HistoryPageRecord::new(client.read_history_page(query).await?))
+        }
+        "read_past_balance" => {
+            let (account_id, time_us) = arguments.decode()?;
+            respond_with(PastBalanceRecord::new(client.read_past_balance(account_id, time_us).await?))
+        }
+        "read_hold" => {
+            let read = client.read_hold(arguments.decode()?).await?;
+            respond_with(read.hold.map(|hold| HoldRecord::new(hold, read.height)))
+        }
+        "read_statement" => {
+            respond_with(StateStatementRecord::new(&client.read_statement(arguments.decode()?).await?))
+        }
         "renew_receipt" => respond_with(client.renew_receipt(&arguments.decode::<Bytes>()?).await?),
         "read_head" => respond_with(HeaderRecord::new(&client.read_head().await?)),
         "read_block" => respond_with(BlockRecord::new(&*client.read_block(arguments.decode()?).await?, 0)),
@@ -102,6 +123,10 @@ pub(crate) fn run_verification(verifier: &ProofVerifier, method: &str, arguments
         "verify_balance" => {
             let (proof, account_id): (Bytes, u64) = arguments.decode()?;
             respond_with(AccountRecord::new(verifier.verify_balance(&proof, account_id)?, None))
+        }
+        "verify_statement" => {
+            let (statement, subject): (Bytes, _) = arguments.decode()?;
+            respond_with(StateStatementRecord::new(&verifier.verify_statement(&statement, subject)?))
         }
         "verify_blocks" => {
             let (blocks, finality_proof): (Vec<Bytes>, Bytes) = arguments.decode()?;

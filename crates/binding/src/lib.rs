@@ -8,6 +8,7 @@
 //! at any time. No panic leaves this crate.
 
 mod actions;
+mod attested_records;
 mod calls;
 mod completions;
 mod functions;

@@ -7,8 +7,8 @@ use attestlog_client::http::{AccountRead, ClientError, OutcomeReport, ProvenAcco
 use attestlog_client::{Outcome, Receipt};
 use attestlog_types::wire::{LoggedEntry, encode_frame};
 use attestlog_types::{
-    AbsenceStatement, AccountState, Block, Currency, Effect, Genesis, Hash, Header, NodeIndex, Operation,
-    OperationKind, PublicKey, ResultCode, SignerIndex, TransferId,
+    AbsenceStatement, Account, AccountState, Block, Currency, Effect, Genesis, Hash, Header, NodeIndex,
+    Operation, OperationKind, PublicKey, ResultCode, SignerIndex, TransferId,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -204,6 +204,15 @@ impl AccountRecord {
 
     pub fn new(ProvenAccount { account, proof }: ProvenAccount, state: Option<AccountState>) -> Self {
         let Header { height, timestamp_us, .. } = proof.finality.header;
+        Self { proof: encode_frame(&proof), ..Self::without_proof(account, state, height, timestamp_us) }
+    }
+
+    pub fn without_proof(
+        account: Account,
+        state: Option<AccountState>,
+        height: u64,
+        timestamp_us: u64,
+    ) -> Self {
         Self {
             id: account.id,
             currency: account.currency,
@@ -212,7 +221,7 @@ impl AccountRecord {
             is_frozen: account.is_frozen(),
             height,
             timestamp_us,
-            proof: encode_frame(&proof),
+            proof: Bytes::new(),
             is_frozen_for_debits: account.is_frozen_for_debits(),
             is_frozen_for_credits: account.is_frozen_for_credits(),
             held: state.map(|state| state.terms.held.into()),

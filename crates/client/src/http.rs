@@ -17,6 +17,7 @@
 //! # }
 //! ```
 
+mod attested;
 mod batcher;
 mod collector;
 mod connector;

@@ -1,6 +1,7 @@
 //! Verified reads, over any transport.
 
 mod accounts;
+mod attestations;
 mod batching;
 mod block_stream;
 mod chain;

@@ -142,11 +142,19 @@ impl VerifiedReads {
                     answer: Answer::Fact { claim, signature: None },
                 });
             }
-            Query::Fact { .. } => {
-                return Err(QueryError::Invalid(
-                    "only nodes sign a fact, or state it at a given height".into(),
-                ));
+            Query::Fact { subject, height: None, .. } => {
+                Answer::Statement(Box::new(reader.read_statement(subject).await?))
             }
+            Query::Fact { .. } => {
+                return Err(QueryError::Invalid("only nodes state a fact at a given height".into()));
+            }
+            Query::Attestation(request) if request.min_height > start_height => {
+                return Err(QueryError::HeightNotReached {
+                    min_height: request.min_height,
+                    height: start_height,
+                });
+            }
+            Query::Attestation(request) => Answer::Attestation(reader.collect_attestation(request).await?),
             Query::Entries { position, count } => {
                 // The receipts may share their proof with other entries.
                 let select_entries = |receipts: Vec<Receipt>| {

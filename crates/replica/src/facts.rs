@@ -2,8 +2,9 @@
 
 use attestlog_ledger::{Ledger, ReadError};
 use attestlog_types::Header;
+use attestlog_types::attestation::{Attestation, AttestationRequest, hash_answer};
 use attestlog_types::statement::{Claim, Fact, MAX_FACT_BATCH_RECORDS, Subject};
-use attestlog_types::wire::{Answer, QueryError};
+use attestlog_types::wire::{Answer, QueryError, QueryReply, encode_frame};
 
 use crate::Replica;
 
@@ -30,6 +31,22 @@ impl Replica {
             (with_signature && committee.epoch == claim.epoch && committee.is_verifier(self.node))
                 .then(|| claim.sign(committee, key));
         Ok((head, Answer::Fact { claim: Box::new(claim), signature }))
+    }
+
+    /// Signs `reply`, which this node has given to `request.query`.
+    pub fn attest_reply(
+        &self,
+        request: &AttestationRequest,
+        reply: QueryReply,
+    ) -> Result<QueryReply, QueryError> {
+        let (min_height, height) = (request.min_height, reply.height);
+        if height < min_height {
+            return Err(QueryError::HeightNotReached { min_height, height });
+        }
+        let attestlog_types::Membership { committee, key, .. } = &*self.get_membership();
+        let answer = encode_frame(&reply.answer);
+        let signatures = vec![(self.node, request.sign_answer(committee, key, &hash_answer(&answer)))];
+        Ok(QueryReply { height, answer: Answer::Attestation(Attestation { answer, signatures }) })
     }
 }
 

@@ -120,6 +120,9 @@ impl Replica {
             Query::AccountHistory(_) | Query::PastBalance { .. } => {
                 return Err(QueryError::Unavailable("a sequencer keeps no account histories".into()));
             }
+            Query::Attestation(_) => {
+                return Err(QueryError::Invalid("only the client port and HTTP give attestations".into()));
+            }
             Query::EpochProofs { from_epoch } => {
                 let proofs = self.get_membership().epochs.get_link_page(*from_epoch);
                 return Ok(QueryReply { height: 0, answer: Answer::EpochProofs(proofs) });

@@ -198,9 +198,8 @@ fn verify_proof(
         }
         ProofKind::Statement => {
             let statement: Statement = decode_proof(&bytes, field)?;
-            statement.verify(epochs.find_committee(statement.claim.epoch).map_err(add_hint)?)?;
-            epochs.check_stored_epoch(statement.claim.epoch)?;
-            epochs.select_committee(SignedClaim::State(&statement.claim))?;
+            epochs.find_committee(statement.claim.epoch).map_err(add_hint)?;
+            statement.verify_in_chain(epochs)?;
             let document =
                 StatementDocument::new(&statement).context("it is about neither an account nor a hold")?;
             let mut facts = serde_json::to_value(document)?;

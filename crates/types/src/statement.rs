@@ -3,6 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::epoch::{EpochChain, SignedClaim};
 use crate::{
     AccountState, BatchRecord, Committee, Domain, Hash, Hold, KeyHash, NodeIndex, Signature, SigningKey,
     TransferId, VerifyError,
@@ -96,6 +97,13 @@ impl Statement {
             }
         }
         Err(VerifyError::InvalidSignature)
+    }
+
+    /// Like [`Self::verify`], under the committee of its epoch, whose keys must not have retired.
+    pub fn verify_in_chain(&self, epochs: &EpochChain) -> Result<(), VerifyError> {
+        self.verify(epochs.find_committee(self.claim.epoch)?)?;
+        epochs.check_stored_epoch(self.claim.epoch)?;
+        epochs.select_committee(SignedClaim::State(&self.claim)).map(drop)
     }
 }
 

@@ -13,6 +13,7 @@ from .errors import (
 )
 from .follower import AsyncLogFollower, Cursor, LogFollower
 from .genesis import Genesis, Verifier
+from .history import HistoryEntry, HistoryPage, PastBalance
 from .operations import (
     Kind,
     Operation,
@@ -33,7 +34,7 @@ from .operations import (
     serialize_operations,
 )
 from .outcomes import Outcome, Status, UnknownReason
-from .proofs import AbsenceStatement, Account, ProofVerifier
+from .proofs import AbsenceStatement, Account, Hold, ProofVerifier, Statement
 from .signer import Signer
 
 __all__ = [
@@ -48,17 +49,22 @@ __all__ = [
     "Entry",
     "Genesis",
     "Header",
+    "HistoryEntry",
+    "HistoryPage",
+    "Hold",
     "Kind",
     "LogDivergedError",
     "LogFollower",
     "Movement",
     "Operation",
     "Outcome",
+    "PastBalance",
     "Permissions",
     "ProofVerifier",
     "RequestError",
     "Result",
     "Signer",
+    "Statement",
     "Status",
     "UnavailableError",
     "UnconfirmedError",

@@ -125,9 +125,7 @@ class ClientCore:
         return _encode_options(method, self._timeout if timeout is None else timeout, min_height) + arguments
 
     def _encode_submission(self, operations: Sequence[Operation], key: str | None, timeout: float | None) -> bytes:
-        if not (key is None or isinstance(key, str)):
-            raise ValueError(f"idempotency_key must be a str, got {key!r}")
-        arguments = encode_list(operations, encode_operation) + encode_option(key, encode_text)
+        arguments = encode_list(operations, encode_operation) + encode_option(key, encode_key)
         return self._encode_request("submit", arguments, timeout)
 
 
@@ -135,6 +133,12 @@ class ClientCore:
 def _encode_options(method: str, timeout: float, min_height: int | None) -> bytes:
     height = encode_option(min_height, functools.partial(encode_integer, "min_height"))
     return encode_text(method) + _TIMEOUT_LAYOUT.pack(_check_timeout(timeout)) + height
+
+
+def encode_key(key: str) -> bytes:
+    if not isinstance(key, str):
+        raise ValueError(f"idempotency_key must be a str, got {key!r}")
+    return encode_text(key)
 
 
 def encode_lookup_item(item: Operation | UUID) -> bytes:

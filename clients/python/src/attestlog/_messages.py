@@ -74,6 +74,9 @@ class Reader:
     def read_integer(self, size: int = 8, *, signed: bool = False) -> int:
         return int.from_bytes(self.read_array(size), "little", signed=signed)
 
+    def read_balance(self) -> int:
+        return self.read_integer(16, signed=True)
+
     def read_bool(self) -> bool:
         return self.read_array(1) == b"\1"
 

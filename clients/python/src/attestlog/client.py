@@ -4,13 +4,21 @@ from collections.abc import Sequence
 from typing import Self
 from uuid import UUID
 
-from ._core import ClientCore, encode_lookup_item, read_existing_account
+from ._core import ClientCore, encode_key, encode_lookup_item, read_existing_account
 from ._messages import encode_bytes, encode_integer, encode_list
 from .blocks import Block, Header, encode_header, read_block, read_header
 from .follower import Cursor, LogFollower, resolve_cursor
-from .operations import Operation
+from .history import (
+    HistoryPage,
+    PastBalance,
+    encode_history_query,
+    encode_past_balance_query,
+    read_history_page,
+    read_past_balance,
+)
+from .operations import Operation, encode_id
 from .outcomes import Outcome, read_outcomes
-from .proofs import Account
+from .proofs import Account, Hold, Statement, encode_subject, read_hold, read_state_statement
 
 
 class Client(ClientCore):
@@ -56,6 +64,60 @@ class Client(ClientCore):
         """
         request = self._encode_request("read_account", encode_integer("account_id", account_id), timeout, min_height)
         return read_existing_account(self._run_request(request), account_id)
+
+    def look_up_key(
+        self, idempotency_key: str, *, timeout: float | None = None, min_height: int | None = None
+    ) -> list[Outcome]:
+        """Returns the outcomes of the first attempt under the key, and submits nothing.
+
+        The list is empty while the key is not bound: an attempt may still be on its way, or the key period has ended.
+        """
+        request = self._encode_request("look_up_key", encode_key(idempotency_key), timeout, min_height)
+        return read_outcomes(self._run_request(request))
+
+    def read_history(
+        self,
+        account_id: int,
+        *,
+        newest_first: bool = False,
+        limit: int = 100,
+        from_position: int | None = None,
+        from_time_us: int | None = None,
+        to_time_us: int | None = None,
+        reference: bytes | str | None = None,
+        timeout: float | None = None,
+        min_height: int | None = None,
+    ) -> HistoryPage:
+        """Returns one page of the entries that name the account, each with the balance after it.
+
+        `from_position` is the previous page's `next_position`. `from_time_us` is inclusive, and `to_time_us` exclusive.
+        """
+        bounds = {"from_position": from_position, "from_time_us": from_time_us, "to_time_us": to_time_us}
+        query = encode_history_query(account_id, newest_first, limit, reference, **bounds)
+        return read_history_page(self._run_request(self._encode_request("read_history", query, timeout, min_height)))
+
+    def read_past_balance(
+        self, account_id: int, time_us: int, *, timeout: float | None = None, min_height: int | None = None
+    ) -> PastBalance:
+        """Returns the balance at the last block up to `time_us`, and waits until a later block is final.
+
+        An account that did not exist then raises RequestError with status 404.
+        """
+        query = encode_past_balance_query(account_id, time_us)
+        request = self._encode_request("read_past_balance", query, timeout, min_height)
+        return read_past_balance(self._run_request(request), account_id)
+
+    def read_hold(self, hold_id: UUID, *, timeout: float | None = None, min_height: int | None = None) -> Hold | None:
+        """Returns None if the hold was never opened, or has been captured, voided or released."""
+        reader = self._run_request(self._encode_request("read_hold", encode_id(hold_id), timeout, min_height))
+        return reader.read_option(read_hold)
+
+    def read_statement(
+        self, subject: int | UUID, *, timeout: float | None = None, min_height: int | None = None
+    ) -> Statement:
+        """Has a quorum sign the state of the account or the hold with the id `subject`. It needs a gateway."""
+        request = self._encode_request("read_statement", encode_subject(subject), timeout, min_height)
+        return read_state_statement(self._run_request(request))
 
     def read_head(self, *, timeout: float | None = None, min_height: int | None = None) -> Header:
         """Returns a final header that covers every earlier receipt. `min_height` is as in `read_account`."""

@@ -96,7 +96,7 @@ def create_transfer(
     up_to: bool = False,
 ) -> Operation:
     """`amount` is in minor units, and with `up_to` the most that may move. `linked` ties it to the next operation."""
-    reference = _parse_reference(reference) if isinstance(reference, str) else reference
+    reference = parse_reference(reference) if isinstance(reference, str) else reference
     fields = (generate_id(), debit, credit, amount, reference, code, _TRANSFER, linked, up_to, NO_REFERENCE)
     return tuple.__new__(Operation, fields)
 
@@ -115,7 +115,7 @@ def create_hold(
     hold = _create_operation(
         Kind.HOLD, linked, debit=debit, credit=credit, amount=amount, timeout_seconds=timeout_seconds
     )
-    return hold._replace(code=code, reference=_parse_reference(reference) if isinstance(reference, str) else reference)
+    return hold._replace(code=code, reference=parse_reference(reference) if isinstance(reference, str) else reference)
 
 
 def create_capture(hold_id: UUID, amount: int | None = None, *, linked: bool = False) -> Operation:
@@ -165,7 +165,7 @@ def create_revoke_signer(signer_index: int, *, linked: bool = False) -> Operatio
     return _create_operation(Kind.REVOKE_SIGNER, linked, signer=signer_index)
 
 
-def _parse_reference(text: str) -> bytes:
+def parse_reference(text: str) -> bytes:
     """Takes up to 16 printable ASCII characters, 32 hexadecimal digits or a UUID, as the gateway does."""
     return call_function("parse_reference", encode_text(text)).read_array(16)
 

@@ -19,6 +19,7 @@ from .genesis import Genesis, encode_trust
 from .operations import Operation, decode_id, encode_id, encode_operation
 
 _ACCOUNT_LAYOUT = struct.Struct("<Q3s16s??QQ")
+_HOLD_LAYOUT = struct.Struct("<16s6Q")
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +44,33 @@ class Account:
     available: int | None = field(default=None, compare=False)
     min_balance: int | None = field(default=None, compare=False)
     max_balance: int | None = field(default=None, compare=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Hold:
+    """A hold that is open after the block at `height`. `position` is that of the entry that opened it."""
+
+    id: UUID
+    debit: int
+    credit: int
+    amount: int
+    expires_at_us: int
+    position: int
+    height: int
+
+
+@dataclass(frozen=True, slots=True)
+class Statement:
+    """What a quorum has signed about one account or hold. Both are None if it did not exist, or was not open.
+
+    `encoded` verifies offline, and shows no other account. The `proof` of `account` is empty.
+    """
+
+    height: int
+    timestamp_us: int
+    account: Account | None
+    hold: Hold | None
+    encoded: bytes = field(repr=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +107,11 @@ class ProofVerifier:
         arguments = encode_bytes(proof) + encode_integer("account_id", account_id)
         return read_account(call_method(self._session, "verify_balance", arguments))
 
+    def verify_statement(self, statement: bytes, subject: int | UUID) -> Statement:
+        """`subject` is the id of the account or the hold that `statement` must be about."""
+        arguments = encode_bytes(statement) + encode_subject(subject)
+        return read_state_statement(call_method(self._session, "verify_statement", arguments))
+
     def verify_blocks(self, blocks: Sequence[bytes], finality_proof: bytes) -> list[Block]:
         """Verifies consecutive `blocks`. `finality_proof` is that of the last; the hash chain covers the others."""
         arguments = encode_list(blocks, encode_bytes) + encode_bytes(finality_proof)
@@ -105,9 +138,24 @@ def read_account(reader: Reader) -> Account:
     account_id, currency, balance, is_issuer, is_frozen, height, timestamp_us = reader.read_fields(_ACCOUNT_LAYOUT)
     balance, proof = int.from_bytes(balance, "little", signed=True), reader.read_bytes()
     freezes = reader.read_bool(), reader.read_bool()
-    terms = (reader.read_option(lambda item: item.read_integer(16, signed=True)) for _ in range(4))
+    terms = (reader.read_option(Reader.read_balance) for _ in range(4))
     currency = currency.decode()
     return Account(account_id, currency, balance, is_issuer, is_frozen, height, timestamp_us, proof, *freezes, *terms)
+
+
+def read_hold(reader: Reader) -> Hold:
+    raw_id, *fields = reader.read_fields(_HOLD_LAYOUT)
+    return Hold(decode_id(raw_id), *fields)
+
+
+def encode_subject(subject: int | UUID) -> bytes:
+    return b"\1" + encode_id(subject) if isinstance(subject, UUID) else b"\0" + encode_integer("subject", subject)
+
+
+def read_state_statement(reader: Reader) -> Statement:
+    height, timestamp_us = reader.read_integer(), reader.read_integer()
+    account, hold = reader.read_option(read_account), reader.read_option(read_hold)
+    return Statement(height, timestamp_us, account, hold, reader.read_bytes())
 
 
 def read_statement(reader: Reader) -> AbsenceStatement:

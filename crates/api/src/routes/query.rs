@@ -81,6 +81,8 @@ fn classify_query(query: &Query) -> Option<ReadClass> {
         Query::Blocks { wait_ms: 1.., .. } => Some(ReadClass::Feed),
         Query::AccountHistory(query) => Some(ReadClass::History { entry_count: query.limit }),
         Query::PastBalance { .. } => Some(ReadClass::History { entry_count: 0 }),
+        Query::Attestation(request) => classify_query(&request.query.to_query()),
+        Query::Fact { with_signature: true, .. } => Some(ReadClass::Statement),
         Query::Blocks { .. } | Query::StateChunk { .. } => Some(ReadClass::Page),
         _ => None,
     }

@@ -103,6 +103,8 @@ fn omit_content(answer: &mut Answer) {
         Answer::StateChunk(bytes) => bytes.clear(),
         Answer::AccountHistory { entries, .. } => entries.retain(|logged| logged.height < RECENT_HEIGHT),
         Answer::PastBalance(past) => past.balance = None,
+        Answer::Attestation(attestation) => attestation.answer.truncate(1),
+        Answer::Statement(statement) => statement.signatures.truncate(1),
         Answer::Reports(reports) => reports.clear(),
         Answer::CommitHeight(height) => *height = 0,
         Answer::CommitStatement(statement) => statement.bound.height = 0,

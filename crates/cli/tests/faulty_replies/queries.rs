@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use attestlog_types::account_denial::DenialRequest;
+use attestlog_types::attestation::{AttestationRequest, AttestedQuery, hash_answer};
 use attestlog_types::history::{HistoryOrder, HistoryQuery};
 use attestlog_types::statement::Subject;
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryError, QueryReply, encode_frame};
@@ -74,6 +75,10 @@ pub fn classify_kind(kind: &Query, scenario: &Scenario) -> Handling {
         Query::Fact { .. } => [Subject::Hold(hold_id), Subject::Account(1)]
             .map(|subject| Query::Fact { subject, height: None, with_signature: false })
             .into(),
+        Query::Attestation(_) => {
+            let query = AttestedQuery::AccountHistory(HistoryQuery::new(2, HistoryOrder::Ascending, 100));
+            vec![Query::Attestation(AttestationRequest { query, min_height: HEAD_HEIGHT })]
+        }
         Query::Entries { .. } => vec![Query::Entries { position: recent.first_position, count: 2 }],
         Query::HeaderConfirmations { .. } => vec![Query::HeaderConfirmations { height: RECENT_HEIGHT }],
         Query::EpochProofs { .. } => vec![Query::EpochProofs { from_epoch: 0 }],
@@ -120,6 +125,9 @@ pub fn change_subject(query: &Query) -> Query {
         | Query::Renewal { height }
         | Query::RenewalSignature { height, .. }
         | Query::HeaderPath { height, .. } => *height = 1 + u64::from(*height == 1),
+        Query::Attestation(request) => {
+            request.query = AttestedQuery::Fact { subject: Subject::Account(3), height: HEAD_HEIGHT }
+        }
         Query::EpochProofs { from_epoch } => *from_epoch += 1,
         Query::EpochConfirmations { nonce }
         | Query::FreshnessProof { nonce }
@@ -171,6 +179,14 @@ pub fn describe_reply(
         (_, Answer::HeaderConfirmations(confirmations)) => {
             let valid = confirmations.iter().filter(|it| it.verify(committee, &recent_header).is_ok());
             committee.is_blocking(sum_stake(valid.map(|it| it.verifier).collect())).to_string()
+        }
+        (Query::Attestation(request), Answer::Attestation(attestation)) => {
+            let answer_hash = hash_answer(&attestation.answer);
+            let valid = attestation
+                .signatures
+                .iter()
+                .filter(|it| request.verify_signature(committee, &answer_hash, it).is_ok());
+            format!("{} {answer_hash}", committee.is_blocking(sum_stake(valid.map(|it| it.0).collect())))
         }
         (_, Answer::EpochConfirmations(confirmations)) => {
             let valid = confirmations.iter().filter(|it| it.verify(committee, &NONCE).is_ok());

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use attestlog_client::Outcome;
 use attestlog_client::http::{Client, ClientConfig, ClientError, Cursor, FollowerState, LookupItem};
+use attestlog_client::{HistoryOrder, HistoryQuery, Outcome};
+use attestlog_types::statement::Subject;
 use attestlog_types::wire::{Query, encode_frame};
 use axum::Router;
 use axum::http::{StatusCode, Uri};
@@ -32,11 +33,14 @@ enum Caller {
     FollowLog,
     LookUpIds,
     RenewReceipt,
+    ReadHistory,
+    LookUpKey,
+    ReadStatement,
     /// Its arguments.
     Tool(&'static [&'static str]),
 }
 
-const CALLERS: [Caller; 12] = [
+const CALLERS: [Caller; 15] = [
     Caller::ReadAccount(1),
     Caller::ReadAccount(NEW_ACCOUNT),
     Caller::ReadAccount(MISSING_ACCOUNT),
@@ -46,6 +50,9 @@ const CALLERS: [Caller; 12] = [
     Caller::FollowLog,
     Caller::LookUpIds,
     Caller::RenewReceipt,
+    Caller::ReadHistory,
+    Caller::LookUpKey,
+    Caller::ReadStatement,
     Caller::Tool(&["export", "transfers", "--output=output.csv"]),
     Caller::Tool(&["export", "balances", "--output=output.csv"]),
     Caller::Tool(&["audit", "--json"]),
@@ -160,6 +167,17 @@ async fn run_caller(
             let receipt = borsh::to_vec(&scenario.cluster.lock_chain().prove_entry(0)).unwrap();
             client.renew_receipt(&receipt).await.map(|renewed| describe_receipt(scenario, &renewed))
         }
+        Caller::ReadHistory => {
+            let query = HistoryQuery::new(2, HistoryOrder::Ascending, 100);
+            client.read_history_page(query).await.map(|page| format!("{page:?}"))
+        }
+        Caller::LookUpKey => client.look_up_key(RECENT_KEY).await.map(|reports| {
+            reports.iter().map(|it| format!("{} {}", it.id, it.outcome.get_status())).collect()
+        }),
+        Caller::ReadStatement => client
+            .read_statement(Subject::Hold(scenario.recent.hold_id))
+            .await
+            .map(|it| format!("{:?}", it.claim)),
         Caller::Tool(arguments) => return run_tool(scenario, &servers[0].url, arguments).await,
     };
     match result {

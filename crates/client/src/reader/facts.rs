@@ -9,7 +9,7 @@ use attestlog_types::{BatchRecord, Hold, Signature, TransferId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::statements::collect_quorum;
-use super::{Candidates, Reader, check_match, make_mismatch_error};
+use super::{Candidates, Reader, Transport, Verdict, check_match, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 /// Nodes keep a state for about a second, so an attempt that takes longer starts again at a later height.
@@ -24,7 +24,7 @@ pub struct HoldRead {
     pub hold: Option<Hold>,
 }
 
-impl Reader {
+impl<T: Transport> Reader<T> {
     pub async fn read_hold(&self, id: TransferId) -> Result<HoldRead, ReadError> {
         let Claim { height, fact: Fact::Hold { hold, .. }, .. } = self.read_fact(Subject::Hold(id)).await?
         else {
@@ -53,16 +53,26 @@ impl Reader {
         self.read_at_recent_height(|height| self.confirm_claim(subject, height)).await
     }
 
-    /// Returns a claim that a quorum has signed, which anyone can verify offline.
-    pub async fn read_statement(&self, subject: Subject) -> Result<Statement, ReadError> {
-        self.read_at_recent_height(|height| self.collect_signatures(subject, height)).await
+    /// Returns a statement that a gateway has collected.
+    pub(crate) async fn fetch_statement(&self, subject: Subject) -> Result<Statement, ReadError> {
+        self.ensure_fresh().await?;
+        let min_height = self.get_min_height();
+        let judge = |_, reply: QueryReply| {
+            let Answer::Statement(statement) = reply.answer else { return Err(make_mismatch_error()) };
+            check_match(statement.claim.fact.get_subject() == subject)?;
+            check_min_height(statement.claim.height, min_height)?;
+            statement.verify_in_chain(&self.get_epochs())?;
+            Ok(Verdict::Accept(*statement))
+        };
+        let query = Query::Fact { subject, height: None, with_signature: true };
+        self.query_nodes(min_height, query, Candidates::Servers { are_gateways: true }, judge).await
     }
 
     /// Honest nodes give equal answers only for one height, and they may have released the floor height.
-    async fn read_at_recent_height<T, F: Future<Output = Result<T, ReadError>>>(
+    async fn read_at_recent_height<V, F: Future<Output = Result<V, ReadError>>>(
         &self,
         read: impl Fn(u64) -> F,
-    ) -> Result<T, ReadError> {
+    ) -> Result<V, ReadError> {
         self.ensure_fresh().await?;
         let deadline = Instant::now() + self.timeout;
         loop {
@@ -86,6 +96,13 @@ impl Reader {
         let parse_claim = |reply| Ok(take_claim(reply, subject, height)?.0);
         let query = Query::Fact { subject, height: Some(height), with_signature: false };
         self.query_blocking_set(height, query, Candidates::All, parse_claim).await
+    }
+}
+
+impl Reader {
+    /// Returns a claim that a quorum has signed, which anyone can verify offline.
+    pub async fn read_statement(&self, subject: Subject) -> Result<Statement, ReadError> {
+        self.read_at_recent_height(|height| self.collect_signatures(subject, height)).await
     }
 
     async fn collect_signatures(&self, subject: Subject, height: u64) -> Result<Statement, ReadError> {

@@ -82,7 +82,9 @@ impl<T: Transport> Reader<T> {
         candidates: Candidates,
         parse: impl Fn(QueryReply) -> Result<V, NodeError>,
     ) -> Result<V, ReadError> {
-        const { assert!(T::IS_AUTHENTICATED) };
+        if !T::IS_AUTHENTICATED {
+            return self.query_attested(min_height, &query, parse).await;
+        }
         loop {
             let (committee, mut claims) = (self.get_committee(), Vec::new());
             let judge = |node, reply| {
@@ -182,7 +184,8 @@ impl<T: Transport> Reader<T> {
                         && !attempt.candidates.is_empty()
                         && transport.take_repeats(1) == 0;
                     // A page needs a blocking set, which the verifiers that have not answered no longer are.
-                    if matches!(request.query, Query::AccountHistory(_) | Query::PastBalance { .. })
+                    if T::IS_AUTHENTICATED
+                        && matches!(request.query, Query::AccountHistory(_) | Query::PastBalance { .. } | Query::Attestation(_))
                         && !committee.is_blocking(committee.get_total_stake().saturating_sub(attempt.pruned_stake))
                     {
                         return Err(attempt.into_error());

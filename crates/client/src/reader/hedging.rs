@@ -57,7 +57,8 @@ impl HedgeSchedule {
                 Query::Blocks { .. }
                 | Query::StateChunk { .. }
                 | Query::AccountHistory(_)
-                | Query::PastBalance { .. },
+                | Query::PastBalance { .. }
+                | Query::Attestation(_),
                 _,
             ) => BULK_HEDGE_DELAY,
             (Query::Lookup { ids }, _) if ids.len() > MAX_SMALL_LOOKUP_IDS => BULK_HEDGE_DELAY,

@@ -8,7 +8,7 @@ pub use attestlog_types::history::{HistoryOrder, HistoryPage, HistoryQuery, Past
 use attestlog_types::wire::{Answer, BlockSelector, Query, QueryReply};
 use attestlog_types::{Header, Role};
 
-use super::{Candidates, Reader, check_min_height, make_mismatch_error};
+use super::{Candidates, Reader, Transport, check_min_height, make_mismatch_error};
 use crate::{NodeError, ReadError};
 
 impl Reader {
@@ -28,21 +28,11 @@ impl Reader {
     /// verifiers have discarded, every observer that may hold it must answer, no entry is missing if one of them is
     /// honest, and the page has no balances.
     pub async fn read_history_page(&self, query: HistoryQuery) -> Result<HistoryPage, ReadError> {
-        let head = self.read_finality(BlockSelector::Latest).await?.header;
-        // Honest nodes are at different heights, and agree only on a period that has ended.
-        let request = PageRequest {
-            head,
-            query: HistoryQuery { to_us: query.to_us.min(head.timestamp_us + 1), ..query },
-        };
+        let request = self.create_page_request(query).await?;
         if self.pinned_node.is_some() {
             return self.read_observed_page(&request).await;
         }
-        let (verifiers, parse_page) =
-            (Candidates::WithRole(Role::Verifier), |reply| request.parse_reply(reply));
-        match self
-            .query_blocking_set(head.height, Query::AccountHistory(request.query), verifiers, parse_page)
-            .await
-        {
+        match self.read_agreed_page(&request).await {
             Err(ReadError::Pruned { is_permanent, .. })
                 if self.get_committee().get_observers().next().is_some() =>
             {
@@ -53,6 +43,28 @@ impl Reader {
             }
             result => result,
         }
+    }
+}
+
+impl<T: Transport> Reader<T> {
+    /// Like `read_history_page`, and asks no observers.
+    pub(crate) async fn read_verifiers_page(&self, query: HistoryQuery) -> Result<HistoryPage, ReadError> {
+        self.read_agreed_page(&self.create_page_request(query).await?).await
+    }
+
+    async fn create_page_request(&self, query: HistoryQuery) -> Result<PageRequest, ReadError> {
+        let head = self.read_finality(BlockSelector::Latest).await?.header;
+        // Honest nodes are at different heights, and agree only on a period that has ended.
+        Ok(PageRequest {
+            head,
+            query: HistoryQuery { to_us: query.to_us.min(head.timestamp_us + 1), ..query },
+        })
+    }
+
+    async fn read_agreed_page(&self, request: &PageRequest) -> Result<HistoryPage, ReadError> {
+        let (query, verifiers) = (Query::AccountHistory(request.query), Candidates::WithRole(Role::Verifier));
+        self.query_blocking_set(request.head.height, query, verifiers, |reply| request.parse_reply(reply))
+            .await
     }
 
     /// Returns `account` at the last block up to `time_us`, as verifiers with a third of the stake state it. Fails with

@@ -3,7 +3,7 @@
 use attestlog_types::statement::{Claim, Fact, Subject};
 use attestlog_types::{KeyHash, MAX_ENVELOPE_OPERATIONS};
 
-use super::Reader;
+use super::{Reader, Transport};
 use crate::{Outcome, ReadError, Receipt};
 
 /// Most groups are short. Each further read is this many times as long.
@@ -18,7 +18,7 @@ pub struct KeyRead {
     pub outcomes: Vec<Outcome>,
 }
 
-impl Reader {
+impl<T: Transport> Reader<T> {
     /// Fails with [`ReadError::Pruned`] if the key is bound, and no node holds the block of its group.
     pub async fn look_up_key(&self, key: KeyHash) -> Result<KeyRead, ReadError> {
         let Claim { height, fact: Fact::Key { position, .. }, .. } =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use attestlog_types::epoch::SignedClaim;
 use attestlog_types::state::BalanceProof;
+use attestlog_types::statement::{Statement, Subject};
 use attestlog_types::stored_proof::{InclusionProof, StoredProof};
 use attestlog_types::wire::LoggedEntry;
 use attestlog_types::{
@@ -81,6 +82,18 @@ impl ProofVerifier {
             return Err(ClientError::Verification(message));
         }
         Ok(ProvenAccount { account, proof })
+    }
+
+    /// Returns the canonical `Statement`, which must be about `subject`.
+    pub fn verify_statement(&self, statement: &[u8], subject: Subject) -> Result<Statement, ClientError> {
+        let statement: Statement = decode_proof("statement", statement)?;
+        statement.verify_in_chain(&self.get_epochs())?;
+        match statement.claim.fact.get_subject() {
+            actual if actual == subject => Ok(statement),
+            actual => {
+                Err(ClientError::Verification(format!("statement is about {actual:?}, expected {subject:?}")))
+            }
+        }
     }
 
     /// Verifies consecutive `blocks`. `finality_proof` is that of the last; the hash chain covers the others.

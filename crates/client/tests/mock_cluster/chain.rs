@@ -5,6 +5,7 @@ use std::sync::Arc;
 use attestlog_client::get_unix_time_us;
 use attestlog_ledger::{ExecutionPath, Ledger, LedgerConfig};
 use attestlog_types::account_denial::AccountDenial;
+use attestlog_types::attestation::{Attestation, hash_answer};
 use attestlog_types::epoch::testing::TestKeys;
 use attestlog_types::epoch::{ChainLink, EpochChain, EpochConfig, EpochConfirmation, EpochProof, HeaderPath};
 use attestlog_types::freshness_proof::{CommitStatement, FreshBound, FreshnessProof};
@@ -16,6 +17,7 @@ use attestlog_types::statement::{Claim, Fact, Subject};
 use attestlog_types::testing::TestCluster;
 use attestlog_types::wire::{
     Answer, BlockSelector, LoggedEntry, LookupAnswer, Query, QueryError, QueryReply, ServerMessage,
+    encode_frame,
 };
 use attestlog_types::{
     AbsenceStatement, AccountMultiproof, Block, BlockReceipt, Committee, Entry, Envelope, FinalityProof,
@@ -360,6 +362,13 @@ impl Chain {
                     timestamp_us: header.timestamp_us,
                     balance,
                 })
+            }
+            Query::Attestation(request) => {
+                let answer =
+                    encode_frame(&self.answer_query_at(node, height, &request.query.to_query())?.answer);
+                let signature = request.sign_answer(committee, key, &hash_answer(&answer));
+                let signatures = Vec::from_iter(is_verifier.then_some((node, signature)));
+                Answer::Attestation(Attestation { answer, signatures })
             }
             Query::EpochProofs { from_epoch } => Answer::EpochProofs(self.epochs.get_link_page(from_epoch)),
             Query::RenewalSignature { height, ref proof } => {

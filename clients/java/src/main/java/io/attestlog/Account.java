@@ -1,7 +1,6 @@
 package io.attestlog;
 
 import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
 /**
@@ -27,15 +26,10 @@ public record Account(
         Optional<BigInteger> maxBalance) {
 
     static Account readAccount(ResponseReader reader) {
-        return new Account(reader.readLong(), new String(reader.readArray(3), StandardCharsets.US_ASCII),
-                readBalance(reader), reader.readBoolean(), reader.readBoolean(), reader.readLong(), reader.readLong(),
+        return new Account(reader.readLong(), reader.readCurrency(),
+                reader.readBalance(), reader.readBoolean(), reader.readBoolean(), reader.readLong(), reader.readLong(),
                 reader.readBytes(), reader.readBoolean(), reader.readBoolean(),
-                reader.readOptional(Account::readBalance), reader.readOptional(Account::readBalance),
-                reader.readOptional(Account::readBalance), reader.readOptional(Account::readBalance));
-    }
-
-    private static BigInteger readBalance(ResponseReader reader) {
-        BigInteger lowBits = new BigInteger(Long.toUnsignedString(reader.readLong()));
-        return BigInteger.valueOf(reader.readLong()).shiftLeft(Long.SIZE).add(lowBits);
+                reader.readOptional(ResponseReader::readBalance), reader.readOptional(ResponseReader::readBalance),
+                reader.readOptional(ResponseReader::readBalance), reader.readOptional(ResponseReader::readBalance));
     }
 }

@@ -122,6 +122,66 @@ public final class Client implements AutoCloseable {
         return dispatcher.runCallAsync(createAccountRead(accountId));
     }
 
+    /**
+     * Returns the outcomes of the first attempt under {@code key}, and submits nothing. The list is empty while the key is
+     * not bound: an attempt may still be on its way, or the key period has ended.
+     */
+    public List<Outcome> lookUpKey(String key) throws InterruptedException {
+        return dispatcher.runCall(createKeyLookup(key));
+    }
+
+    public CompletableFuture<List<Outcome>> lookUpKeyAsync(String key) {
+        return dispatcher.runCallAsync(createKeyLookup(key));
+    }
+
+    /** Returns one page of an account's entries, each with the balance after it. */
+    public HistoryPage readHistory(HistoryQuery query) throws InterruptedException {
+        return dispatcher.runCall(createHistoryRead(query));
+    }
+
+    public CompletableFuture<HistoryPage> readHistoryAsync(HistoryQuery query) {
+        return dispatcher.runCallAsync(createHistoryRead(query));
+    }
+
+    /**
+     * Returns the balance at the last block up to {@code timeMicros}, or empty if the account did not exist then. It waits
+     * until a later block is final.
+     */
+    public Optional<PastBalance> readPastBalance(long accountId, long timeMicros) throws InterruptedException {
+        return dispatcher.runCall(createPastBalanceRead(accountId, timeMicros));
+    }
+
+    public CompletableFuture<Optional<PastBalance>> readPastBalanceAsync(long accountId, long timeMicros) {
+        return dispatcher.runCallAsync(createPastBalanceRead(accountId, timeMicros));
+    }
+
+    /** Returns empty if the hold was never opened, or has been captured, voided or released. */
+    public Optional<Hold> readHold(UUID holdId) throws InterruptedException {
+        return dispatcher.runCall(createHoldRead(holdId));
+    }
+
+    public CompletableFuture<Optional<Hold>> readHoldAsync(UUID holdId) {
+        return dispatcher.runCallAsync(createHoldRead(holdId));
+    }
+
+    /** Has a quorum sign the state of an account. It needs a gateway. */
+    public Statement readStatement(long accountId) throws InterruptedException {
+        return dispatcher.runCall(createStatementRead(accountId));
+    }
+
+    public CompletableFuture<Statement> readStatementAsync(long accountId) {
+        return dispatcher.runCallAsync(createStatementRead(accountId));
+    }
+
+    /** Has a quorum sign the state of a hold. It needs a gateway. */
+    public Statement readStatement(UUID holdId) throws InterruptedException {
+        return dispatcher.runCall(createStatementRead(holdId));
+    }
+
+    public CompletableFuture<Statement> readStatementAsync(UUID holdId) {
+        return dispatcher.runCallAsync(createStatementRead(holdId));
+    }
+
     /** Returns a final header that covers every earlier receipt. */
     public Header readHead() throws InterruptedException {
         return dispatcher.runCall(new Call<>(createRequest("read_head"), Header::readHeader));
@@ -168,10 +228,14 @@ public final class Client implements AutoCloseable {
     }
 
     static long checkHeight(long height) {
-        if (height < 0) {
-            throw new IllegalArgumentException("height must not be negative, got " + height);
+        return checkNotNegative("height", height);
+    }
+
+    static long checkNotNegative(String name, long value) {
+        if (value < 0) {
+            throw new IllegalArgumentException(name + " must not be negative, got " + value);
         }
-        return height;
+        return value;
     }
 
     private RequestWriter createSubmission(String key, List<Operation> operations) {
@@ -189,6 +253,32 @@ public final class Client implements AutoCloseable {
     private Call<List<Outcome>> createIdLookup(List<UUID> ids) {
         RequestWriter request = createRequest("look_up_outcomes");
         return new Call<>(request.writeList(ids, (writer, id) -> writer.writeByte(0).writeUuid(id)), Outcome::readOutcomes);
+    }
+
+    private Call<List<Outcome>> createKeyLookup(String key) {
+        return new Call<>(createRequest("look_up_key").writeText(key), Outcome::readOutcomes);
+    }
+
+    private Call<HistoryPage> createHistoryRead(HistoryQuery query) {
+        return new Call<>(query.writeQuery(createRequest("read_history")), HistoryPage::readPage);
+    }
+
+    private Call<Optional<PastBalance>> createPastBalanceRead(long accountId, long timeMicros) {
+        RequestWriter request = createRequest("read_past_balance").writeLong(accountId);
+        request.writeLong(checkNotNegative("timeMicros", timeMicros));
+        return new Call<>(request, reader -> reader.readOptional(PastBalance::readPastBalance));
+    }
+
+    private Call<Optional<Hold>> createHoldRead(UUID holdId) {
+        return new Call<>(createRequest("read_hold").writeUuid(holdId), reader -> reader.readOptional(Hold::readHold));
+    }
+
+    private Call<Statement> createStatementRead(long accountId) {
+        return new Call<>(Statement.writeSubject(createRequest("read_statement"), accountId), Statement::readStatement);
+    }
+
+    private Call<Statement> createStatementRead(UUID holdId) {
+        return new Call<>(Statement.writeSubject(createRequest("read_statement"), holdId), Statement::readStatement);
     }
 
     private Call<byte[]> createRenewal(byte[] receipt) {

@@ -158,7 +158,11 @@ public record Operation(
 
     /** Takes up to 16 printable ASCII characters, 32 hexadecimal digits or a UUID, as the gateway does. */
     public Operation withReference(String reference) {
-        return withReference(new RequestWriter("parse_reference").writeText(reference).callFunction().readUuid());
+        return withReference(parseReference(reference));
+    }
+
+    static UUID parseReference(String text) {
+        return new RequestWriter("parse_reference").writeText(text).callFunction().readUuid();
     }
 
     /** Returns what the operation asks for, as text, under the names of the HTTP API. */

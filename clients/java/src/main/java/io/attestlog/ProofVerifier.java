@@ -25,6 +25,16 @@ public final class ProofVerifier {
         return Account.readAccount(session.callMethod(request));
     }
 
+    public Statement verifyStatement(byte[] statement, long accountId) {
+        RequestWriter request = new RequestWriter("verify_statement").writeBytes(statement);
+        return Statement.readStatement(session.callMethod(Statement.writeSubject(request, accountId)));
+    }
+
+    public Statement verifyStatement(byte[] statement, UUID holdId) {
+        RequestWriter request = new RequestWriter("verify_statement").writeBytes(statement);
+        return Statement.readStatement(session.callMethod(Statement.writeSubject(request, holdId)));
+    }
+
     /** Returns whether the statements of {@link Outcome#absence} prove that {@code id} has no outcome and never can. */
     public boolean isExpired(UUID id, List<byte[]> statements) {
         RequestWriter request = new RequestWriter("is_expired").writeUuid(id);

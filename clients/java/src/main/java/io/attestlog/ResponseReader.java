@@ -1,5 +1,6 @@
 package io.attestlog;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -60,6 +61,15 @@ final class ResponseReader {
 
     long readLong() {
         return buffer.getLong();
+    }
+
+    BigInteger readBalance() {
+        BigInteger lowBits = new BigInteger(Long.toUnsignedString(readLong()));
+        return BigInteger.valueOf(readLong()).shiftLeft(Long.SIZE).add(lowBits);
+    }
+
+    String readCurrency() {
+        return new String(readArray(3), StandardCharsets.US_ASCII);
     }
 
     UUID readUuid() {
