@@ -6,9 +6,9 @@ Most findings lie between the archive and an upgrade, a recovery or an expiry.
 
 ## Findings
 
-**Open: a recovery can drop archived payments while the archive's volume is not mounted.** A restored writer has no record of its archive, so it begins an empty one in a writable mount point.
-Every node lists that, and `recover propose` sees no later block. `tests/test_unmounted_archive.py` is the expected failure. A wiped writer has no record either, and by the code would then prune
-into the mount point. Mount every archive before starting a writer. A fix could create an archive only on the operator's command, or refuse on a restored disk until the log runs.
+**A recovery could drop archived payments while the archive's volume was not mounted.** A restored writer has no record of its archive, so it began an empty one in a writable mount point.
+Every node listed that, and `recover propose` saw no later block. It now waits until the log runs (`tests/test_unmounted_archive.py`). By the code, two variants remain: a restored verifier that writes archives and is restarted
+before the recovery, since its disk no longer counts as restored, and a wiped writer, which would prune into the mount point. Creating an archive only on the operator's command would end both.
 
 The others are fixed. "Run" means that the scenario failed on real processes, and passed with the fix.
 

@@ -229,6 +229,9 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 
 ## Archives and the past
 
+- A wiped writer, or a restored verifier that restarts before the recovery, begins an empty archive in the mount point of a missing volume ([journal](independent-check-of-the-archive.md)).
+- On separate machines, 2 of 8 concurrent `export transfers` read the 40 million accounts at 0.9 MB/s, which takes over 20 minutes instead of 15 s. The cause is unknown, and it has no test.
+- Crashes at each write of an archive are no longer injected, and nothing interrupts an import in place.
 - Only SeaweedFS on loopback and directories were run, and no remote S3. The simulator has no archives. Archived states are not scrubbed.
 - While verifiers postpone indexing, above 100,000 entries/s, a gateway's history and past balances get 503 for every period. Observers still answer.
 - A new or wiped node indexes the archived blocks from a queried period up to its own before it answers that period's history, and gives 503 meanwhile. `balance_after` is null before an accepted loss.

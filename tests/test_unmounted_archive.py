@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from local_cluster import make_transfer, start_cluster
 from retention_settings import find_archived_height, format_archives
 
@@ -12,11 +11,6 @@ OPTIONS = ["--sequencers=1", "--verifiers=1", "--observers=1", "--accounts=100"]
 WRITER = "observer-0"
 
 
-class DroppedPaymentError(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=DroppedPaymentError, strict=False, reason="known issue: the writer begins an empty archive")
 def test_proposal_is_refused_while_the_volume_of_a_restored_writer_is_not_mounted(tmp_path):
     archive = tmp_path / "archive"
     with start_cluster(tmp_path, *OPTIONS) as cluster:
@@ -47,8 +41,8 @@ def test_proposal_is_refused_while_the_volume_of_a_restored_writer_is_not_mounte
 
         def is_refused():
             result = cluster.try_command("recover", "propose", "--output=recovery.json")
-            if result.returncode == 0:
-                raise DroppedPaymentError(f"the archive has height {height}, but: {result.stdout}")
+            assert result.returncode != 0, f"the archive has height {height}, but: {result.stdout}"
             return "--without-archives" in result.stderr
 
         wait_until(is_refused, "recover names the option that gives up an archive", 120)
+        assert list(archive.iterdir()) == []

@@ -14,6 +14,7 @@ use attestlog_archive::{ArchiveSet, ArchiveSettings, Archiver, Coordinate};
 use attestlog_config::{NodeConfig, get_worker_thread_count};
 use attestlog_replica::FinalityObserver;
 use attestlog_storage::{LogReader, Maintenance, StorageConfig, StorageError, Store, open_archive};
+use attestlog_types::record::DiskCondition;
 use attestlog_types::{EncodedBlock, Genesis};
 
 use self::monitor::Monitor;
@@ -98,15 +99,26 @@ impl Archiving {
         self.archivers.iter().filter_map(|(_, slot)| slot.clone()).collect()
     }
 
-    pub fn start_threads(self, shared: &Arc<Shared>, maintenance: &Maintenance) -> Result<()> {
+    pub fn start_threads(
+        self,
+        shared: &Arc<Shared>,
+        maintenance: &Maintenance,
+        disk: DiskCondition,
+    ) -> Result<()> {
         if self.archives.is_empty() {
             return Ok(());
         }
+        // A restored disk has no record of its archives. An archive that it began in the mount point of a missing volume
+        // would tell `recover` that no later blocks exist, so it waits until the log runs.
+        self.archives.set_may_begin_archives(disk != DiskCondition::Restored);
         let mut monitor = Monitor::new(self.list_slots());
         monitor.publish_findings(shared);
         shared.spawn_thread("archives", move |shared| {
             loop {
                 std::thread::sleep(LOG_POLL_INTERVAL);
+                if shared.status.lock().core.is_some_and(|status| status.follows_log) {
+                    shared.archives.set_may_begin_archives(true);
+                }
                 monitor.publish_findings(shared);
             }
         })?;

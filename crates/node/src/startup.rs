@@ -135,7 +135,7 @@ pub fn run_node(directory: &ClusterDirectory, name: &str) -> Result<()> {
     let executor = start_executor(&shared, executor, journal.clone())?;
     watch_accepted_losses(&shared, name, !config.list_archives().is_empty(), store.recovered.disk)?;
     start_maintenance(&shared, store.maintenance.clone())?;
-    archiving.start_threads(&shared, &store.maintenance)?;
+    archiving.start_threads(&shared, &store.maintenance, store.recovered.disk)?;
     start_snapshots(&shared, store.snapshots.clone(), config.tuning.snapshot_interval_entries)?;
 
     let control_runtime = Builder::new_current_thread().enable_all().build()?;

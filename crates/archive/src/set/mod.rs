@@ -19,6 +19,7 @@ use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use attestlog_config::ArchiveConfig;
@@ -73,6 +74,7 @@ pub struct ArchiveSet {
     members: Vec<Member>,
     /// For each directory without links, the location that first led there.
     resolved_directories: Mutex<BTreeMap<PathBuf, Location>>,
+    may_begin_archives: AtomicBool,
 }
 
 struct Member {
@@ -129,6 +131,7 @@ impl ArchiveSet {
             members: settings.archives.iter().map(create_member).collect::<Result<_>>()?,
             settings,
             resolved_directories: Mutex::default(),
+            may_begin_archives: true.into(),
         })
     }
 

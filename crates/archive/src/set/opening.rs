@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use attestlog_types::epoch::EpochChain;
 
@@ -14,6 +15,13 @@ use crate::store::Store;
 
 /// Release 0.3.0 wrote it, within the data directory, if the node had an `archive_directory`.
 const RELEASED_RECORD_PATH: &str = "segments/archive-record";
+
+impl ArchiveSet {
+    /// Sets whether a writer begins an archive in an empty location.
+    pub fn set_may_begin_archives(&self, is_allowed: bool) {
+        self.may_begin_archives.store(is_allowed, Relaxed);
+    }
+}
 
 impl Member {
     /// The settings cannot resolve a link, because its volume may hang.
@@ -68,7 +76,7 @@ impl Member {
         }
         // An empty directory that has held this archive is most likely the mount point of a volume that has gone.
         let evidence = self.find_evidence_of_use(set);
-        let may_create = self.is_written && evidence.is_none();
+        let may_create = self.is_written && evidence.is_none() && set.may_begin_archives.load(Relaxed);
         let call = self.pending_calls.begin_call();
         if let (Location::Directory(path), true) = (&self.location, may_create) {
             std::fs::create_dir_all(path)
