@@ -235,6 +235,8 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Only SeaweedFS on loopback and directories were run, and no remote S3. The simulator has no archives. Archived states are not scrubbed.
 - While verifiers postpone indexing, above 100,000 entries/s, a gateway's history and past balances get 503 for every period. Observers still answer.
 - A new or wiped node indexes the archived blocks from a queried period up to its own before it answers that period's history, and gives 503 meanwhile. `balance_after` is null before an accepted loss.
+- A history that reaches discarded blocks gets 503 with `Retry-After` for an older account, although that is permanent. The packages cannot read a period that only observers hold.
+- A key is found only during its period, and only at a gateway. Each such lookup asks a blocking set. `history --archive` and `balance --archive` rebuild the whole state for their balances.
 - Segments of earlier releases are not rewritten, so an entry in them costs about 1 ms.
 - A backup holds no account index. `export statement --account` and `history --archive` scan the day's blocks. A past day through `--dir` or `--url` still undoes the log from the present.
 - A backup lacks the blocks between the last certificate and a gap. A second backup takes earlier objects by name, so only an audit finds later damage.
@@ -290,7 +292,3 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - The expected failures `stress/k45_repeated_block_replies_stop_slow_network` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
 - The last 1,500 fresh seeds, and 300 with epochs, passed. Of the 8,400 before them two failed, both like known issues: one after an equivocation, and 71005651 with blocks of 4 entries and an id window of 2 s.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.
-
-## Not built
-
-Keys for a peak day, reads of holds and statements in the Python and Java packages, the archive for seven years, and the explorer.
