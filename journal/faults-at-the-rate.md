@@ -16,12 +16,12 @@ Such a verifier is 100 to 470 behind even without a fault, which the others hide
 2. Handovers took half of the time and counted as latency, so the windows shrank from 90,000 to 15,000.
 3. The clients' envelopes grew from 3.4 to 60 transfers, which divides a transfer's weight by four. The whole load then weighed less than four streams' promised rate, so every origin with a backlog reported a deficit, even at a wait of 100.
 
-"End a long term only when a third of the stake asks at one time" made that state rare. It appeared in one of 10 later runs with a third down, which had a necessary verifier pinned to one core.
+"End a long term only when a third of the stake asks at one time" made that state rarer. It appeared in one of the next 10 runs with a third down, which had a necessary verifier pinned to one core, and then in two of the three final ones. **It is not solved.**
 
 ### Options
 
 A simulation of this load at a thirty-second of its size reproduces that state. It has four verifiers, of which one is killed and another takes 185 or 200% of the processor time and stalls for a fifth of the time.
-Its submitters share no connections, so its latencies are too high. The commit "Try lower targets and fewer reports while the quorum needs a slow verifier" holds it, with the options that were kept as environment variables.
+Its submitters share no connections, so its latencies are too high. The commit "Try lower targets and fewer reports while the quorum needs a slow verifier" (b6be300e) holds it, with the last two rows' options as environment variables.
 
 | Option | Views in 14 s, at 200% with three seeds | Sent again | Kept |
 | --- | --- | --- | --- |
@@ -33,11 +33,12 @@ Its submitters share no connections, so its latencies are too high. The commit "
 | The last three together, with that target in all terms | 3 | 0.29 | |
 | The same, and samples that span a handover shrink no window | 7 | 0.38 | No |
 | The same, and windows shrink twice as fast | 3 | 0.35 | No |
-| The wait's rule, and no deficit counts for 10 s after an own term that ended with a deficit and a queue | 8, 10 | 0.54, 0.68 | Yes |
-| **The same with a target of 200 in all terms** | 6, 2 | 0.38, 0.27 | With 220 |
+| The wait's rule, and no deficit counts for 10 s after an own term that ended with a deficit and a queue | 8, 10 | 0.54, 0.68 | At first |
+| **The same with a target of 200 in all terms** | 6, 2 | 0.38, 0.27 | With 220, and without the deficit's rule |
 
 No option helps alone, because each of the three steps above can start or keep the state. The measured rate of the own term was dropped, because liars can lower it with a hidden chain, and would then have
-to serve less. The rule that was kept applies only when the honest term has not cleared its backlog, and the 5 s bound already assumes that it does. The target is 220 because envelopes across sites reach that without a queue.
+to serve less. Its replacement applied only when the honest term had not cleared its backlog, which the 5 s bound assumes anyway (ce4b3d7e, "Report no lag that shorter terms cannot reduce").
+That one is removed too: in an overload whose ids expire, 5 of 24 seeds fell below the test's 3,000 receipts with it, and none of 24 without it. The two options that remain halved the resends at 160%, and did not end the short terms at 220%. The target is 220 because envelopes across sites reach that without a queue.
 
 **On separate machines no gain was measurable**, since the state did not appear in those runs, and the hosts' noise exceeded any other difference. With a third paused and a necessary verifier on two cores, p99 was 446 without the first three options and
 453 with them; on one core 677 and 718. After 5 s at twice the rate it was 464 and 364, and back within 1 s in both. A higher limit on the client's linger did nothing, because the linger's baseline followed the queue.

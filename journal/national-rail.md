@@ -50,7 +50,7 @@ Thousands of final transfers a second, in alternating runs.
 01972880 had lost 10 to 24% against the release, which [latency-at-full-size.md](latency-at-full-size.md#costs) could not decide. It handled twice as many consensus inputs and 30% more packets,
 and an `Attest` took 10 instead of under 4. On hosts that withheld half of two or more sequencers' cores, 3c671332 with the changes to cutting fell to 90 and 193. That series had no run of the release.
 
-## The result
+## The result of the first step
 
 f02ed733 alternating with the release, on Zen 4. A run measures 20 s after a warm-up of 10 s; in the first 2 s after the step from no load, a second's p99 reaches 1,540.
 The submitters share the connections of their four processes, unless a row says otherwise. The share sent again includes the warm-up.
@@ -94,7 +94,7 @@ One run each. Afterwards the nodes agreed, and `audit --replay` passed.
 | The leader is paused | 314 | 671 | 586, 152, 332, 229, 221, 178 |
 | A third of the stake is killed | 560 | 5,939 | 557; 1,278; 1,712; 1,589; then, from the restart, 5,603; 4,686; 4,260; 1,004; 1,057; 1,044; 623; 528; 301 |
 
-## Where the time goes
+## Where the time went after the first step
 
 The first two columns are the third pair of alternating runs with 8 cores.
 
@@ -125,7 +125,7 @@ From the proposal of the last 1,020 blocks of the 10 minutes:
 
 Five verifiers were last in 83% of the blocks. They had no more work than the others, but each step took them 4 to 8 times as long, and hosts withheld up to 1.6 cores. Three of them are among the seven largest stakes, so the quorum waits for slow machines.
 
-## What stands in the way
+## What stood in the way after the first step
 
 - **Handovers set the p99.** In the 10 minutes, 57% of the slowest 1% were in a term's first block and 74% were copied. They waited 46 for the handover, and that block is several times larger: the build took 23,
   dissemination 38 and the verifiers' execution 39. The run had 118 views where terms of 40 s give 15, although no sequencer lost over 0.8 cores on average.
@@ -138,6 +138,107 @@ Five verifiers were last in 83% of the blocks. They had no more work than the ot
 - **In overload no machine is full.** A typical block waits 20 to 32 for its parent's build, is built in 16 to 19, and with batches is executed in 47 to 53 on verifiers that also decode, compress and index.
   Sending the body before the leader has executed it saved 5 to 8 and gave no rate: 924 and 898 against 949 and 910 ([order-first.md](order-first.md)).
 - **Lookups are not batched, and their repeats have no budget**, unlike balance reads. In a flood a verifier spent 0.7 cores on them, and shed queries that the clients sent again.
+
+## The result with long terms, faults and size
+
+b705e693 on two clusters at once, all of Zen 4, with sequencers of 8 cores. These hosts were noisy: in every run some withheld about 1 to 2.5 cores of a verifier or a sequencer, and up to 4.8 of a load host.
+The three load hosts that lost the most were replaced before the 10 minutes, the last three variants and the faults. A short run measures 20 s after a warm-up of 10 s. [faults-at-the-rate.md](faults-at-the-rate.md) has the changes for faults;
+this binary still had its rule that ignores a deficit.
+
+| Load | p50 | p99 | p99.9 | Sent again | Reads' p99 |
+| --- | --- | --- | --- | --- | --- |
+| Required | | 200 | 500 | 0.05 | 200 |
+| **10 minutes** | 108 | **228** | **531** | 0.008 | 78 |
+| Short runs | 114, 98, 112 | 240, 197, 232 | 283, 286, 342 | 0.023, 0.012, 0.012 | 181, 115, 166 |
+| The release, alternating with them | 675, 226, 189 | 1,972; 452; 331 | 4,645; 553; 426 | 1.08, 0.073, 0.001 | 681, 274, 295 |
+| Two submitters send 80% | 90 | 139 | 181 | 0.016 | 62 |
+| The small submitters in that run | | 134 | 170 | | |
+| Uniform accounts | 126 | 189 | 215 | 0.028 | 94 |
+| 300,000 reads/s | 109 | 210 | 298 | 0.016 | 78 |
+| 100,000 lookups/s, of which 3% failed | 121 | 210 | 269 | 0.031 | 180 |
+| 70 s on an earlier, calmer cluster, at 804c8c1d | 108 | 173 | 219 | 0.005 | 83 |
+
+The 10 minutes miss both limits. The median second's p99 was 142, and 55 of the 600 exceeded 200. Of 17 terms, 14 ran their 40 s, two ended by a report and one by full blocks. No transfer was unresolved, and a node peaked at 4.0 GiB.
+That run was not audited. Sequencers of 4 cores and submitters with their own connections were not measured again.
+
+| Thousands a second in one site, two alternating rounds | b705e693 | The release | Required |
+| --- | --- | --- | --- |
+| 400 submitters | 940; 1,169 | 828, 815 | 1,400 |
+| With keys | 577, 732 | 367, 520 | 1,200 |
+| A signature on each transfer | 169, 183 | 118, 122 | 200 |
+
+These rates include the first and the last seconds. In the run of 1,169 the median second had 1,335, and a typical payment waited 95 for the verifiers' execution.
+
+| 25,000/s, p50 / p99 | b705e693 | The release |
+| --- | --- | --- |
+| One site | 25 / 93, 22 / 74, 23 / 77 | 38 / 109, 48 / 453, 47 / 192 |
+| Four sites | 102 / 197, 83 / 133, 99 / 355 | 118 / 338, 107 / 245 |
+
+In those runs hosts withheld up to 4.6 cores of a sequencer, and in one site 3.5 to 4.5 of a load host. They show the order of the two binaries, and no usable figure.
+
+### Faults of 10 s
+
+One run each. p99 is **back** when a second's p99 is within 1.5 times the baseline, which is that of the 5 s before the fault. The column gives the longest slow period that began during the fault, and the longest that began after it.
+
+| Fault | Longest gap | Slowest payment | Baseline | Back after, s | p99 while down, from the third second | Restarted nodes rejoin, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Required | 1,000 | 5,000 | | 5; 5 | | |
+| The leader killed | 174 | 403 | 189 | 1; 0 | 162 to 258 | 5.6 |
+| Paused | 371 | 971 | 307 | 1; 0 | 164 to 285 | |
+| Cut off | 244 | 980 | 179 | 2; 1 | 158 to 354 | |
+| Its site killed | 270 | 701 | 191 | **8**; 3 | 244 to 537 | 6.4 to 12.2 |
+| Paused | 285 | 998 | 240 | **10**; 1 | 322 to 963 | |
+| Cut off | 250 | 775 | 141 | 2; 4 | 166 to 276 | |
+| A third of the stake killed | 320 | **7,860** | 186 | **10; 11** | 346 to 606 | 8.1 to 11.6 |
+| Paused | 351 | 3,977 | 181 | **12**; 1 | 309 to 3,949 | |
+| Cut off | 440 | **7,623** | 311 | **14**; 0 | 610 to 7,602 | |
+| Twice the rate for 5 s | 166 | 472 | 151 | 0; 2 | 240 to 406 throughout | |
+
+After each run all 35 nodes agreed and `audit --replay` passed. Every outcome matched the log after the third's kill (9.0 million) and the site's partition (8.0 million). After the leader's kill and pause, those of three of the four load hosts did.
+The others were not compared, because `export transfers` took too long: in at least 4 of 18 attempts it read the accounts' state from its one node so slowly that it was stopped, in one measured case at 0.9 MB/s. The cause is unknown.
+
+A verifier that had missed 90 million transfers voted after **100 s**, under this load and not 25,000/s: 7 s to choose a height, 31 s for the state, 37 s for the id window and 23 s of replay. The load ended 50 s after its restart.
+Its host withheld 1.3 of its cores, and it had lagged even before the fault. The median second's p99 was 253 during those 50 s and 206 in the 50 s before, which is **23%** more. On another cluster a wiped verifier voted after 21 s, with a log of 10 million transfers.
+
+## Where the time goes
+
+The 10 minutes of the first step and of b705e693, on different machines. The limit is still 72 / 79.
+
+| | d14beb77 | b705e693 |
+| --- | --- | --- |
+| p50 / p99 | 127 / 243 | 108 / 228 |
+| Times the limit | 1.8 / 3.1 | 1.5 / 2.9 |
+| The typical payment (the slowest 1%): sending | 85 (113) | 75 (142) |
+| Computing | 25 (72) | 18 (75) |
+| On disk | 6 (8) | 3 (6) |
+| Waiting for a block | 5 (56) | 7 (48) |
+| Waiting in the client and the origin | 6 (15) | 5 (59) |
+| The slowest 1% in a term's first block; views | 57%; 118 | 13%; 17 |
+| A sequencer: busy cores of 8; thousand packets/s | 3.1; 16 | 2.7; 15 |
+| A verifier: busy cores of 4; threads that wait for a core | 2.5; 3.9 | 2.0; 2.3 |
+
+From the proposal of the last 1,020 blocks, and the same while a third of the stake was killed and restarted:
+
+| Phase | 50% / 90% / the last verifier | The step: the first 90% (the last verifier) | With the fault |
+| --- | --- | --- | --- |
+| Has the block | 20 / 22 / 28 | Waiting 17 (23) | 26 / 31 / 42 |
+| Has executed it | 25 / 36 / 62 | Computing, or waiting for a core, 7 (31) | 37 / 56 / 94 |
+| Has sent `Attest` | 26 / 42 / 75 | Disk 1.7 (9.5), sending 0.2 (2.3) | 39 / 62 / 109 |
+| Has the lock | 48 / 57 / 81 | Waiting 22 (13) | 89 / 102 / 124 |
+| Has sent `Commit` | 49 / 62 / 90 | Disk 1.2 (7.2), sending 0.3 (2.9) | 90 / 107 / 136 |
+
+Three verifiers were last in 70% of the blocks. They had the same work, and each step took them 4 to 10 times as long. Hosts withheld up to 2.1 cores.
+
+## What stands in the way
+
+- **Stalls, not handovers, now set the p99.** The slowest 1% waited 57 for the leader's builds where the typical payment waits 8, 45 instead of 20 for dissemination, and 30 in an origin's queue.
+  Hosts withheld 0.5 to 0.8 cores of each sequencer on average, and a snapshot was being written for a third of the time. Which of the two causes the stalls was not measured. No leader yielded in those 10 minutes.
+- **With a third or a site down, the slowest machine is in every quorum.** The median verifier has the lock at 89 instead of 48, although it has attested at 39. On these hosts p99 stays above 1.5 times the baseline in five of six such runs.
+  Only less work for each verifier, or calmer machines, can change that.
+- **A slow cluster still falls into short terms.** While five verifiers replayed, ten terms in a row ended by reports, and clients' backlogs waited up to 7.9 s. An origin cannot tell a slow quorum from a lying leader,
+  and the 5 s bound rests on its report. Certificates of availability, or a report that a blocking set's own delays can excuse, would separate the two.
+- **A verifier under this load has little time left to catch up.** A state sync downloads 65 s of whole blocks for their ids, which took as long as the state, and must then replay what has passed meanwhile.
+- **In overload the verifiers' execution is the longest stage.**
 
 ## Against Jolteon
 

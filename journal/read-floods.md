@@ -70,12 +70,15 @@ The national load, one run each on Zen 4. Cells are p50 / p99.
 | | 96320f64 | 96 / 124 | 49 / 88, none failed | |
 | 100 lookups | Before | 182 / 676 | p99 676 | Nearly all failed |
 | | 96320f64 | 134 / 224 | 99 / 685, 603 failed | 387 / 7,770, 6% failed |
+| | b705e693 | 121 / 210 | 49 / 180, none failed | 87 / 7,442, 3% failed |
 
-With 96320f64 a lookup cost a verifier 180 µs. That run has no profile. Reading the code gave three likely causes. 78f79196 addresses them together, and none of the figures on this page includes it:
+With 96320f64 a lookup cost a verifier 180 µs. That run has no profile. Reading the code gave three likely causes. 78f79196 addresses them together, and only the row of b705e693 includes it:
 
 - A reply after 50 ms demoted its node, which across sites is common. The replacement had to read and index each block, for a millisecond or more, and so was late too. A batch now asks a second node after 100, and demotes after 400.
 - Ids older than 3 million entries, a quarter of these, were read from frames even if their block's index was cached.
 - Balances and lookups had one budget, so the lookups sent the balances to low priority.
+
+With b705e693 one verifier still spent 0.76 cores on reads, much of it on decoding entries and building the receipt indexes of blocks that were not cached.
 
 ## What remains
 
