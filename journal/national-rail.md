@@ -16,6 +16,7 @@ Each series had new virtual machines. Their processors were Zen 3 (no AVX-512), 
    and too few cores for 31 verifiers at this rate. What does a verifier spend its processor time on, under this load and in overload?
 7. Which changes to windows, reports and the client's linger help while the quorum needs a slow verifier, and after a surge? The simulator has no shared connections. What do returning nodes still cost?
 8. With long terms and the changes for faults: does each row of the requirements hold, also for 10 minutes, and how does it compare with the release?
+9. Does the longer linger cause the short terms while a third of the stake is down? Larger envelopes weigh less, so a stream can fall below its promised rate.
 
 ## The steps
 
