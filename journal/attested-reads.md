@@ -30,3 +30,10 @@ The minimum height is signed because the relay chooses what it sends to the node
 
 - Observers have no stake, so the packages cannot read a period that only observers hold.
 - A key is found only during its key period. No index of older keys exists; `reference` finds older payments.
+
+## A second reading
+
+A model that wrote none of it read the attestations, the lookup of keys, the compact lookups and the refusal of keys at a full capacity. It ran nothing, and found two faults, which are fixed:
+
+- A package looked a key up in its own `key_namespace`, whatever its token's was. With the default setting and a token of another namespace, it missed the payment or found another backend's. Servers now refuse that.
+- The submitter reported `pending` once every *connected* sequencer had claimed a full capacity, also for an envelope without keys. A liar that connected first could so end every payment. It now takes every sequencer of the epoch.

@@ -77,7 +77,9 @@ def test_lookup_of_a_key_returns_the_first_outcomes(reader, cluster):
         (item.id, item.status, item.entry) for item in paid
     ]
     assert [verifier.verify_receipt(item.receipt) for item in found] == [item.entry for item in paid]
-    assert create_client(cluster, key_namespace="other").look_up_key(key) == []
+    for options in [{}, {"node_urls": []}, {"gateway_urls": []}]:
+        with pytest.raises(RequestError, match="set it to default"):
+            create_client(cluster, key_namespace="other", **options).look_up_key(key)
 
 
 def test_hold_is_read_while_it_is_open(reader, cluster):

@@ -1,10 +1,14 @@
 //! The binary reads of the client protocol, for tools that verify raw blocks and reach only HTTP.
 
+use attestlog_client::http::{KEY_NAMESPACE_HEADER, encode_key_namespace};
+use attestlog_types::attestation::AttestedQuery;
 use attestlog_types::health::ProblemKind;
+use attestlog_types::statement::Subject;
 use attestlog_types::wire::{
     Answer, BlockSelector, MAX_WAIT_MS, Query, QueryError, QueryReply, encode_frame,
 };
 use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
 use bytes::Bytes;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -29,10 +33,11 @@ pub(super) struct BinaryQueryParameters {
     responses((status = OK, description = "The canonical `Result<QueryReply, QueryError>`",
         content_type = "application/octet-stream")))]
 pub(super) async fn run_query(
-    _: TokenAccess,
+    TokenAccess(grant): TokenAccess,
     read_access: Result<ReadAccess, Problem>,
     State(state): State<ApiState>,
     QueryParameters(BinaryQueryParameters { fresh }): QueryParameters<BinaryQueryParameters>,
+    headers: HeaderMap,
     body: RequestBody,
 ) -> Result<Bytes, Problem> {
     let request = body.parse_bytes(decode_query).await;
@@ -40,6 +45,7 @@ pub(super) async fn run_query(
         read_access?;
     }
     let (min_height, mut query) = request?;
+    check_key_namespace(&query, &headers, &grant.key_namespace)?;
     let min_height = resolve_min_height(&state, Some(min_height), fresh).await?;
     let mut _slot = None;
     if let Some(class) = classify_query(&query) {
@@ -54,6 +60,21 @@ pub(super) async fn run_query(
         status.problems.retain(|problem| problem.kind != ProblemKind::SlowNode);
     }
     Ok(encode_frame(&reply))
+}
+
+/// A client that hashes a key in another namespace than its token's would miss the payment, or find another backend's.
+fn check_key_namespace(query: &Query, headers: &HeaderMap, namespace: &str) -> Result<(), Problem> {
+    let Query::Attestation(request) = query else { return Ok(()) };
+    let is_key_lookup = matches!(request.query, AttestedQuery::Fact { subject: Subject::Key(_), .. });
+    if is_key_lookup
+        && headers.get(KEY_NAMESPACE_HEADER).is_some_and(|it| *it != encode_key_namespace(namespace))
+    {
+        let detail = format!(
+            "the client's key_namespace is not its token's; set it to {namespace}, or use another token"
+        );
+        return Err(Problem::new(StatusCode::FORBIDDEN, detail));
+    }
+    Ok(())
 }
 
 /// Does the waiting of `query`, so that it holds no slot meanwhile.

@@ -187,6 +187,31 @@ async fn new_key_is_pending_only_if_every_sequencer_refuses_it_and_delays_no_oth
 }
 
 #[tokio::test]
+async fn only_connected_sequencer_cannot_end_a_payment_by_claiming_a_full_capacity() {
+    for transfer in [create_transfer(1), add_key(create_transfer(2))] {
+        let mut cluster = MockCluster::start();
+        cluster.set_submit_handler(FIRST_SEQUENCER, |_, request_id, _| {
+            create_refusal(request_id, Refusal::KeyCapacityFull { is_affected: vec![true] })
+        });
+        let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let name = &cluster.keys.committee.get_node(SECOND_SEQUENCER).name;
+        cluster.addresses.nodes.get_mut(name).unwrap().client =
+            silent_listener.local_addr().unwrap().to_string();
+        let submitter = cluster.start_submitter().await;
+        let call = submitter.submit(vec![transfer]);
+        let wait_for_refusal = async {
+            wait_until(|| submitter.get_statistics().refused_count > 0).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        };
+        tokio::select! {
+            biased;
+            outcomes = call => panic!("the refusal ended the call: {outcomes:?}"),
+            () = wait_for_refusal => {}
+        }
+    }
+}
+
+#[tokio::test]
 async fn rejection_for_another_capacity_is_final() {
     let cluster = MockCluster::start();
     cluster.lock_chain().end_epoch(|config| config.limits.max_holds = 1);

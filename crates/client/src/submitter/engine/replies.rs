@@ -73,7 +73,9 @@ impl Engine {
             }
             return;
         }
-        if let Refusal::KeyCapacityFull { is_affected } = &refusal {
+        if let Refusal::KeyCapacityFull { is_affected } = &refusal
+            && routed.envelope.get_operations().iter().any(|operation| operation.idempotency_key.is_some())
+        {
             return self.handle_full_key_capacity(index, request_id, is_affected);
         }
         if let Refusal::MissingPermission { is_affected } = &refusal
@@ -99,8 +101,8 @@ impl Engine {
         }
     }
 
-    /// Reports new keys as pending once every connected sequencer has refused them, so that they hold no capacity until
-    /// their deadline.
+    /// Reports new keys as pending once every sequencer has refused them, so that they hold no capacity until their
+    /// deadline. The connected ones would not do: a liar can be the first to connect.
     fn handle_full_key_capacity(&mut self, index: usize, request_id: RequestId, is_affected: &[bool]) {
         if is_affected.contains(&false) {
             if !self.split_envelope(request_id, is_affected) {
@@ -111,7 +113,7 @@ impl Engine {
         let routed = self.envelopes.get_mut(&request_id).expect("the envelope is still routed");
         routed.full_sequencers.push(index);
         self.submissions.set_cause(&routed.parts, &PendingCause::KeyCapacityExceeded);
-        if !self.router.iter_connected_sequencers().all(|other| routed.full_sequencers.contains(&other)) {
+        if !self.member_indexes.iter().all(|other| routed.full_sequencers.contains(other)) {
             self.router.handle_refusal(index, request_id, self.now.instant);
             return self.router.handle_inconclusive_lookup(request_id, self.now.instant);
         }
