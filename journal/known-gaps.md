@@ -136,18 +136,25 @@ All but the last two need a new message, format or ledger rule.
 | Reads' p99: 0.6 times that of 0.3.0 | 0.74 in one site, 0.69 in four | Packages' reads and reads with a minimum height do not choose their server by its delay. The cost of signed rounds is not measured. |
 | A paused leader: slowest payment 200 ms | 362, 199.7, 118. Before the last fix: 259, 231, 214. | Met by one median, without margin. |
 | 301 verifiers: 0.5 times the p99 of 0.3.0 | 0.85 | Not worked on |
-| A national rail: p99 200 ms for 10 minutes | 243. Runs of 20 s had 111, 250 and 132. | Seconds with a handover have 230 to 290, and the others 120 to 190. It had 118 views instead of 15, probably because one verifier's request ends a long term ([journal](national-rail.md)). |
-| The same with uniform accounts; with a connection for each submitter; with 300,000 reads/s | 253, 285; 196, 242 with 0.07 and 0.19 sent again; 233 | Not isolated |
-| A flood of lookups leaves the payments' limits intact | p99 676, and nearly all lookups fail | Each lookup is a query of its own, and its repeats have no budget. |
-| A third of the stake restarts at 250,000/s: slowest payment 5 s | 5.9 s, and p99 over 500 ms for 8 s | Catch-up competes with live blocks. The other faults at that rate were not run, but a paused leader met its limits. |
-| 1,400,000/s; 1,200,000/s with keys; 200,000/s with a signature each | 1,078,000; 745,000; 184,000 | [national-rail.md](national-rail.md) |
+| A national rail: p99 200 ms and p99.9 500 ms for 10 minutes | 228 and 531. Runs of 20 s had a p99 of 240, 197 and 232 on noisy hosts, and one of 70 s 173 on calmer ones. | Stalls of the leader's builds, from the hosts or from snapshots; which was not measured ([journal](national-rail.md#what-stands-in-the-way)). |
+| The same with 300,000 reads/s; with a flood of lookups | 210; 210, with 3% of the lookups failed and their p99 at 7 s | Within the noise of the plain load. A connection for each submitter, and sequencers of 4 cores, were not measured again. |
+| A third of the stake down at 250,000/s: slowest payment 5 s | Killed 7.9 s, cut off 7.6 s. Eight later kills on other machines stayed under 1 s. | An origin cannot tell a slow quorum from a liar, so its reports cause short terms. |
+| p99 back within 5 s while a site or a third is down | 7 to 15 s in 9 of 14 runs | The slowest remaining machine is in every quorum. |
+| A verifier 90 million transfers behind votes in 30 s, with p99 at most 20% higher | 100 s and 23%, under 250,000/s on a slow host. Not measured at 25,000/s. | The id window takes as long as the state, and replay competes with the load. |
+| Every receipt matches the log after each fault | Fully compared after 2 of the 10 audited runs, and partly after 2 | The slow `export transfers` below |
+| A restart after the highest load: 15 s at 40 million accounts, 30 s at 200 million | 15.2 and 15.5 s; 36.3 s. Single runs, with some nodes' data in memory. | One thread writes a snapshot, so at 200 million the interval does not bound the replay ([journal](incremental-snapshots.md#the-large-state)). |
+| 1.2 snapshot bytes for each byte of new keys | 1.0 for the keys, but 3.2 with the accounts | Every chunk of accounts changes. |
+| One account's statement of a past day in 1 s | 1.2 to 1.4 s, for a day of only 3 million transfers | Commands scan blocks, and do not use the archived index. |
+| Pages at 10,000/s with p99 20 ms; 20,000 old ids/s | Met in 7 of 11 runs; 30,000 in batches, but 13,500 to 17,200 singly | A busy machine; three threads for each request |
+| The rows on the past with a cold cache, at 300 million entries on nodes, and with payments' p99 at most 20% higher | Measured in memory only, and nodes at 30 million. Beside archiving p99 rose by 8, 36 and 9%. | The disk was shared with builds. |
+| 1,400,000/s; 1,200,000/s with keys; 200,000/s with a signature each | 940 and 1,169; 577 and 732; 169 and 183 thousand, with sequencers of 8 cores on noisy hosts | The verifiers' execution ([journal](national-rail.md)) |
 | 1.7 times the rate on 12 cores as on 4 | 1.49 | The load generator was probably the limit on 12 cores. The thread that seals segments was 80% busy. |
 | A lower p99 than Jolteon with 400 submitters on one machine | 68 against 38 at 25,000/s, and 332 against 238 at 300,000/s | 35 nodes fill 32 cores. |
-| No slower than 0.3.0 with under one core for each node | p50 181 against 116, and p99 332 against 248, at 300,000/s on one machine | A regression, whose cause is not isolated. The mesh's votes and the stages both cost processor time. |
+| No slower than 0.3.0 with under one core for each node | p50 181 against 116 at 300,000/s on 32 cores, before the linger's fix. After it, at 150,000/s on 16: 202, 161, 154 against 192, 208, 330. | Probably fixed ([journal](processor-time-of-a-block.md)). The run on 32 cores, and the comparison with Jolteon, were not repeated. |
 | An operation with a key takes 1.7 times as long as one without | 1.46 times the same operation at 100 million keys, and 1.39 at the full state; but 1.67 and 2.19 times the benchmark's linked payments | [key-filter.md](key-filter.md#what-stands-in-the-way) |
-| The full state; catch-up time and disk growth with 0.4.0; a small submitter in overload | Not measured | |
+| A small submitter in overload, which the longer linger can delay by 32 ms more; the brief's size on calm hosts with this commit | Not measured | |
 | Less code for reputation and routing; `crates/client` a fifth smaller than in 0.3.0 | About 400 lines more; 0.7% smaller without tests | The shared verifier replaced three, but the submitters and recoveries added as much ([journal](one-client-verifier.md)). |
-| At most four known issues about recoveries | Seven | [recover-command.md](recover-command.md) |
+| At most four known issues about recoveries | The archive ended one of seven, and added that of an unmounted volume. | [recover-command.md](recover-command.md) |
 | p99 280 ms with blocks every 200 ms | 262, 260, 355 against 251, 252, 257, on a noisy host | Met by the median only |
 | Overload: 0.05 copies, nobody listed, recovery from a pause in 10 s | Batched 0.137, 0.039, 0.106; one of six runs listed a sequencer as slow; one of three pauses had not recovered after 11 s | Not isolated. `3e7f5c7` met all three on other hosts, at other rates. The hosts were noisy, but the backlog that a stalled origin now collects also doubles or triples the copies after a simulated pause. Compare with `ef3ff86` on one set of hosts. |
 | A small submitter's p99 of 250 ms in overload | Batched 707, 486, 652 (258 to 652 at `3e7f5c7`); single signatures 441, 215, 172 | The pipeline alone takes about 170 ms with full blocks. |
@@ -220,7 +227,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 
 - A start reads and hashes every key, at 40 ns each on 4 cores: 100 s for 2.5 billion (calculated). `audit --replay` keeps all keys in memory, at 16 bytes each.
 - The full state was measured in one ledger without a disk, so no figure has cold reads of keys. A real node needs more than that ledger's 9.5 GiB at 720 million keys.
-- At a full capacity, an envelope that was signed elsewhere and mixes new keys with other groups is still logged, as is the excess while keys expire. With a silent sequencer, a refused key is `pending` only at its timeout.
+- At a full capacity, an envelope that was signed elsewhere and mixes new keys with other groups is still logged, as is the excess while keys expire. While any sequencer is down, a refused key is `pending` only at its timeout.
 - The two kept snapshots share their keys, so a damaged run needs a peer, the whole log or a backup. The scrubber's 1 MiB/s covers a quarter of the keys at 250,000/s; every read of a key is checked.
 - Under load every chunk of accounts changes, so each snapshot writes all accounts, 1.5 times as often as in 0.3.0 at 40 million.
 - A wiped node within `max_replay_entries` whose peers have pruned still builds the genesis state first.
@@ -230,7 +237,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 ## Archives and the past
 
 - A wiped writer, or a restored verifier that restarts before the recovery, begins an empty archive in the mount point of a missing volume ([journal](independent-check-of-the-archive.md)).
-- On separate machines, 2 of 8 concurrent `export transfers` read the 40 million accounts at 0.9 MB/s, which takes over 20 minutes instead of 15 s. The cause is unknown, and it has no test.
+- On separate machines, at least 4 of 18 runs of `export transfers` read the 40 million accounts slowly, one at 0.9 MB/s, which takes over 20 minutes instead of 15 s. The cause is unknown, and it has no test.
 - Crashes at each write of an archive are no longer injected, and nothing interrupts an import in place.
 - Only SeaweedFS on loopback and directories were run, and no remote S3. The simulator has no archives. Archived states are not scrubbed.
 - While verifiers postpone indexing, above 100,000 entries/s, a gateway's history and past balances get 503 for every period. Observers still answer.
@@ -276,6 +283,7 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - With the counting of keepers, three cases and about 30 Rust tests of it and of the old archive directory were deleted. Looser: `test_wipes`, `test_last_copies` and `test_observer_replacement` no longer expect a report
   of a single copy or a refused removal, and a backup beside pruning is tested at one point instead of 24.
 - No process test in CI has a state sync with full runs of keys; [one check](independent-check-of-keys-and-snapshots.md) ran it. The full-scale expected failures of `test_read_isolation.py` were not run after the changes to reads.
+- `test_archive_faults.py` passes on 2 idle cores, but timed out in three of three runs on 2 cores that builds shared, with no failed safety check. Two expected sizes in `intake/window.rs` follow the lower target latency, and had no second reader.
 - The random seeds run no recoveries. The expected failure of an epoch change beside a flood now fails in 1 of 400 variants, and CI skips that search.
 - The whole suite was not run on 2 cores, which would take about 3.7 hours (calculated). The status page's tests also hide `slow_node`.
 - With one signer, the handover test of `test_injected_faults_crash.py` pauses ten other verifiers, so that the quorum needs the signer's report. The wait of 20 ms for a late one is tested only in a scenario and the simulator.
@@ -290,5 +298,5 @@ The rows on one liar and on packet loss precede commit `93a013a`. Later commits 
 - Commits `1bca055`, `76b683d` and `0496f26` have regression seeds, but no scenario of their own.
 - Most batches of 100,000 fresh seeds found a new fault ([simulator.md](simulator.md#batches-of-fresh-seeds)), so more remain. The last batches were partial. The large model checks passed at `fa96976b`, and the signing rules have not changed since.
 - The expected failures `stress/k45_repeated_block_replies_stop_slow_network` and `clients/signal_after_next_skips_entry` depend on timing, and pass at times.
-- The last 1,500 fresh seeds, and 300 with epochs, passed. Of the 8,400 before them two failed, both like known issues: one after an equivocation, and 71005651 with blocks of 4 entries and an id window of 2 s.
+- The last 2,400 fresh seeds, and 500 with epochs, passed. Of the 8,400 before them two failed, both like known issues: one after an equivocation, and 71005651 with blocks of 4 entries and an id window of 2 s.
 - The seed generator has changed, so the old regression seeds are no longer the same runs. `Behavior::Postdate` has scenarios, but no random seed draws it.

@@ -198,6 +198,16 @@ One run each. p99 is **back** when a second's p99 is within 1.5 times the baseli
 After each run all 35 nodes agreed and `audit --replay` passed. Every outcome matched the log after the third's kill (9.0 million) and the site's partition (8.0 million). After the leader's kill and pause, those of three of the four load hosts did.
 The others were not compared, because `export transfers` took too long: in at least 4 of 18 attempts it read the accounts' state from its one node so slowly that it was stopped, in one measured case at 0.9 MB/s. The cause is unknown.
 
+**The kill of a third was repeated at 651b5ff3**, for 8 s, on other machines of unrecorded type, whose hosts withheld up to 3.4 cores of a sequencer and 5.2 of a load host. The runs alternated the linger's cap, and were not audited.
+
+| The linger's cap | p99 of the run | Slowest payment | Longest gap | Back after, s, during the fault | Views |
+| --- | --- | --- | --- | --- | --- |
+| 48 ms, the default | 274, 345, 354, 368 | 570, 493, 519, 549 | 160, 234, 196, 152 | 0, 1, **7**, **15** | 1, 2, 2, 1 |
+| 16 ms | 183, 249, 448, 567 | 270, 354, 717, 929 | 119, 192, 247, 180 | 2, 3, **12**, **15** | 1, 2, 3, 1 |
+
+No run fell into short terms, so the cap does not cause them by itself, and it gains nothing here that the noise would show. The first two baselines of 264 were high. The runs grew slower with time under both caps, as the load hosts lost more cores.
+Whether the machines or the removed rule explain the difference from 7,860 is not known.
+
 A verifier that had missed 90 million transfers voted after **100 s**, under this load and not 25,000/s: 7 s to choose a height, 31 s for the state, 37 s for the id window and 23 s of replay. The load ended 50 s after its restart.
 Its host withheld 1.3 of its cores, and it had lagged even before the fault. The median second's p99 was 253 during those 50 s and 206 in the 50 s before, which is **23%** more. On another cluster a wiped verifier voted after 21 s, with a log of 10 million transfers.
 
