@@ -44,7 +44,8 @@ Turns with and without archives alternate. Each turn lasts 6 or 8 s, so one slow
 | `steady` | All on the shared disk | the payments' rate | 49.1, 50.1, 12.4 | 11.9, 128.3, 12.3 |
 
 Half of the cores for each archive left the payments none, so each now gets a quarter. On the shared disk the turns without archives already differ by up to four times, so those rows neither show nor exclude an effect.
-A p99 at most 20% higher is thus shown only without real syncs: in all three steady turns, and in two of three with a backlog. It remains to be measured on a quiet disk.
+A p99 at most 20% higher is thus shown only without real syncs: in all three steady turns, and in two of three with a backlog.
+On a quiet machine at 7fc9966c, with everything on one disk and 16 cores for the verifier, `backlog` archived 3.9, 3.6 and 4.0 million/s, and p99 rose from 10.5, 9.9 and 15.0 to 52.0, 47.5 and 34.5. **That misses the limit.** Pacing the writes is untried.
 
 ## Open
 

@@ -146,11 +146,11 @@ All but the last two need a new message, format or ledger rule.
 | 1.2 snapshot bytes for each byte of new keys | 1.0 for the keys, but 3.2 with the accounts | Every chunk of accounts changes. |
 | One account's statement of a past day in 1 s | 1.2 to 1.4 s, for a day of only 3 million transfers | Commands scan blocks, and do not use the archived index. |
 | Pages at 10,000/s with p99 20 ms; 20,000 old ids/s | Met in 7 of 11 runs; 30,000 in batches, but 13,500 to 17,200 singly | A busy machine; three threads for each request |
-| The rows on the past with a cold cache, at 300 million entries on nodes, and with payments' p99 at most 20% higher | Measured in memory only, and nodes at 30 million. Beside archiving p99 rose by 8, 36 and 9%. | The disk was shared with builds. |
+| The rows on the past with a cold cache, and at 300 million entries on nodes | Measured in memory only, and nodes at 30 million | The disk was shared with builds. |
+| Payments' p99 at most 20% higher beside archiving | 2.3 to 5 times, while the only verifier archives a backlog to its own disk | The writes are not paced, and probably delay the journal's syncs. Beside the other reads of the past it is not established. |
 | 1,400,000/s; 1,200,000/s with keys; 200,000/s with a signature each | 940 and 1,169; 577 and 732; 169 and 183 thousand, with sequencers of 8 cores on noisy hosts | The verifiers' execution ([journal](national-rail.md)) |
 | 1.7 times the rate on 12 cores as on 4 | 1.49 | The load generator was probably the limit on 12 cores. The thread that seals segments was 80% busy. |
-| A lower p99 than Jolteon with 400 submitters on one machine | 68 against 38 at 25,000/s, and 332 against 238 at 300,000/s | 35 nodes fill 32 cores. |
-| No slower than 0.3.0 with under one core for each node | p50 181 against 116 at 300,000/s on 32 cores, before the linger's fix. After it, at 150,000/s on 16: 202, 161, 154 against 192, 208, 330. | Probably fixed ([journal](processor-time-of-a-block.md)). The run on 32 cores, and the comparison with Jolteon, were not repeated. |
+| Half of Jolteon's p99, the aim, with 400 submitters on one machine | 26 against 32 at 25,000/s, and 126 against 169 at 300,000/s, where p50 is 73 against 45 | 35 nodes share 32 cores. |
 | An operation with a key takes 1.7 times as long as one without | 1.46 times the same operation at 100 million keys, and 1.39 at the full state; but 1.67 and 2.19 times the benchmark's linked payments | [key-filter.md](key-filter.md#what-stands-in-the-way) |
 | A small submitter in overload, which the longer linger can delay by 32 ms more; the brief's size on calm hosts with this commit | Not measured | |
 | Less code for reputation and routing; `crates/client` a fifth smaller than in 0.3.0 | About 400 lines more; 0.7% smaller without tests | The shared verifier replaced three, but the submitters and recoveries added as much ([journal](one-client-verifier.md)). |

@@ -264,4 +264,5 @@ That was not recorded for Jolteon. Cells are p50 / p99 of single runs.
 Jolteon's p99 is lower at both rates. The machine is full: every verifier checks each signature, executes, compresses and syncs, and 400 submitters at 25,000/s send 1.9 transfers a signature.
 The better results in peers.md had 8 submitters and a calm machine. With less than a core for each node, the release finalized 15% more than d14beb77 in one run, so a regression there is not excluded.
 
-Three more alternating rounds on a calmer machine, at f478b913, gave the same order ([performance.md](../docs/performance.md#peers)). At 300,000/s the release had the lower p50 in each, so that regression is real.
+Three more alternating rounds on a calmer machine, at f478b913, gave the same order: a p99 of 68 against 38, and 332 against 238. At 300,000/s the release had the lower p50 in each, so that regression was real.
+[Later changes](processor-time-of-a-block.md#together) reversed the order of the p99.

@@ -36,3 +36,8 @@ A baseline that rises at all hides a lasting queue in the end, and one that neve
 trips to its farthest sequencer and 30 ms, or its lowest latency ever and 15 ms if that is more, which covers slow disks. The queue is the lowest recent latency above that, so a single stall adds little.
 
 It gains less than the fixed 50 ms, probably because a client that starts on a full machine never sees a calm latency or round trip. The cost: while the cluster queues, a busy client's payment waits up to 48 ms instead of 16.
+
+## Together
+
+On an idle machine of 32 cores at 7fc9966c, with 400 submitters, p50 / p99 were 15 / 26 at 25,000/s and 73 / 126 at 300,000/s, as medians of three runs. At f478b913 they had been 37 / 68 and 181 / 332, and 0.3.0 had 116 / 248 at 300,000/s.
+That host withheld more cores, and Jolteon's p99 has fallen too, from 38 to 32 and from 238 to 169. Cheaper sealing and the other changes since are in these figures.
